@@ -19,6 +19,39 @@ std::string get_replacement_directory(const Disk& disk) { return get_cell_direct
 
 bool is_data_loss(const auto& result) { return !result && result.error().code == ErrorCode::kDataLoss; }
 
+// Returns kDataLoss only if two calls of `attempt` find the same damage. Different damage is kUnavailable.
+template <typename Attempt>
+auto confirm_data_loss(const Attempt& attempt) -> decltype(attempt()) {
+  auto first = attempt();
+  if (!is_data_loss(first)) return first;
+  auto second = attempt();
+  if (!is_data_loss(second) || second.error().message == first.error().message) return second;
+  return make_error(ErrorCode::kUnavailable, "{}", second.error().message);
+}
+
+// Discards what RocksDB and the page cache have read from `source`.
+Result<> reopen_source(CellDatabase& source) {
+  Disk& disk = source.get_values().get_directory().disk;
+  for (const CellFile& file : list_cell_files(source)) {
+    if (const auto opened = disk.open_file(file.path, FileAccess::kRead))
+      (*opened)->evict_pages(0, file.size);
+  }
+  // Frees the blocks of the files that a failed copy has deleted.
+  TWINSTORE_TRY_IO(disk.sync_directory(source.get_directory()));
+  const Result<> opened = source.open(CellOpenMode::kReadOnly);
+  return opened ? opened : make_error(ErrorCode::kUnavailable, "{}", opened.error().message);
+}
+
+// confirm_data_loss() for a function that reads the open `source`. After kUnavailable it may be closed.
+template <typename Read>
+auto read_source(CellDatabase& source, const Read& read) {
+  bool is_retry = false;
+  return confirm_data_loss([&]() -> decltype(read()) {
+    if (std::exchange(is_retry, true)) TWINSTORE_TRY_IO(reopen_source(source));
+    return read();
+  });
+}
+
 // Compaction of the copy needs some space too.
 Result<bool> has_space_for_copy(Disk& disk) {
   const auto cell_bytes = disk.measure_directory(get_cell_directory(disk));
@@ -110,18 +143,22 @@ Result<bool> try_copy_volume(CellDatabase& source, VolumeId volume, CellDatabase
   if (*header && !(*header)->header.empty()) {
     if ((*header)->applied_index > 0) return true;
     // An operator has moved the quarantine back, and the volume's rebuild has not finished.
-    const std::optional<VolumeHeader> original = source.read_header(volume).value_or(std::nullopt);
-    if (!original) return false;
-    if (original->applied_index == 0) return true;
+    const auto original = read_source(source, [&] { return source.read_header(volume); });
+    if (!is_data_loss(original)) TWINSTORE_TRY_IO(original);
+    if (!original || !*original) return false;
+    if ((*original)->applied_index == 0) return true;
   }
   if (*header) TWINSTORE_TRY_IO(discard_volume(target, volume));
-  const Result<> copied = copy_volume(source, volume, target);
+  const Result<> copied = read_source(source, [&]() -> Result<> {
+    Result<> result = copy_volume(source, volume, target);
+    if (result) return {};
+    const Result<std::optional<VolumeHeader>> partial_header = target.read_header(volume);
+    if (partial_header && !*partial_header) return result;
+    // The volume is readable and fits, so the error is that of `target`. The next open repeats the copy.
+    return make_error(ErrorCode::kUnavailable, "{}", result.error().message);
+  });
   if (copied || (!is_data_loss(copied) && copied.error().code != ErrorCode::kResourceExhausted))
     return copied.map([] { return true; });
-  const Result<std::optional<VolumeHeader>> partial_header = target.read_header(volume);
-  TWINSTORE_TRY_IO(partial_header);
-  // The volume is readable and fits, so the error is that of `target`. The next open repeats the copy.
-  if (*partial_header) return make_error(ErrorCode::kUnavailable, "{}", copied.error().message);
   spdlog::error("volume {} in {} {}: {}", volume, source.get_directory(),
                 is_data_loss(copied) ? "is not readable" : "has no space for a copy", copied.error().message);
   return false;
@@ -131,7 +168,7 @@ Result<> copy_readable_volumes(Disk& disk, const CellDatabaseOptions& options, s
                                CellDatabase& target) {
   const std::string directory = get_cell_directory(disk);
   CellDatabase source(disk, directory, options);
-  const Result<> opened = source.open(CellOpenMode::kReadOnly);
+  const Result<> opened = confirm_data_loss([&] { return source.open(CellOpenMode::kReadOnly); });
   if (is_data_loss(opened)) {
     spdlog::error("no volume of {} is readable: {}", directory, opened.error().message);
     return {};
@@ -140,7 +177,9 @@ Result<> copy_readable_volumes(Disk& disk, const CellDatabaseOptions& options, s
   const Result<bool> has_space = has_space_for_copy(disk);
   TWINSTORE_TRY_IO(has_space);
   if (!*has_space) TWINSTORE_TRY_IO(disk.replace_file(get_incomplete_path(directory), ""));
-  for (const auto& [id, header] : source.read_headers().value_or(VolumeHeaders())) volumes.insert(id);
+  const Result<VolumeHeaders> headers = read_source(source, [&] { return source.read_headers(); });
+  if (!is_data_loss(headers)) TWINSTORE_TRY_IO(headers);
+  for (const auto& [id, header] : headers.value_or(VolumeHeaders())) volumes.insert(id);
   std::set<VolumeId> copied_volumes;
   for (const VolumeId volume : std::set(volumes)) {
     const Result<bool> is_copied = try_copy_volume(source, volume, target);
@@ -160,10 +199,11 @@ Result<> open_replacement(Disk& disk, CellDatabase& replacement,
   const Result<bool> exists = disk.has_path(directory);
   TWINSTORE_TRY_IO(exists);
   if (*exists) {
-    const auto headers = open_cells(replacement, CellOpenMode::kExisting, {.verify_checksums = true});
-    // An interrupted copy may have left value files.
-    const auto reclaimed =
-        headers.and_then([&](const VolumeHeaders&) { return SpaceReclaimer(replacement).reclaim_space(0); });
+    const auto reclaimed = confirm_data_loss([&]() -> Result<Duration> {
+      TWINSTORE_TRY_IO(open_cells(replacement, CellOpenMode::kExisting, {.verify_checksums = true}));
+      // An interrupted copy may have left value files.
+      return SpaceReclaimer(replacement).reclaim_space(0);
+    });
     if (!is_data_loss(reclaimed)) return reclaimed.map([](Duration) {});
     replacement.close();
     TWINSTORE_TRY_IO(disk.create_directory(quarantine_directory));
@@ -211,7 +251,7 @@ Result<> check_cells(CellDatabase& database, CellChecks checks) {
 }
 
 Result<VolumeHeaders> open_cells(CellDatabase& database, CellOpenMode mode, CellChecks checks) {
-  const auto attempt_open = [&]() -> Result<VolumeHeaders> {
+  return confirm_data_loss([&]() -> Result<VolumeHeaders> {
     // A read-only database starts no compaction and deletes no file.
     if (mode == CellOpenMode::kExisting) {
       TWINSTORE_TRY_IO(database.open(CellOpenMode::kReadOnly));
@@ -219,12 +259,7 @@ Result<VolumeHeaders> open_cells(CellDatabase& database, CellOpenMode mode, Cell
     }
     TWINSTORE_TRY_IO(database.open(mode));
     return database.read_headers();
-  };
-  auto first = attempt_open();
-  if (!is_data_loss(first)) return first;
-  auto second = attempt_open();
-  if (second || second.error().message == first.error().message) return second;
-  return make_error(ErrorCode::kUnavailable, "{}", second.error().message);
+  });
 }
 
 Result<> replace_damaged_cells(Disk& disk, const CellDatabaseOptions& options, std::set<VolumeId> volumes,

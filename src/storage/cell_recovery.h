@@ -31,6 +31,7 @@ Result<VolumeHeaders> open_cells(CellDatabase& database, CellOpenMode mode, Cell
 // Moves the damaged cell directory into `quarantine_directory`. Its replacement holds those of `volumes` that
 // can be read without error, and fit into the free space one at a time. The directory is unchanged if the
 // disk has space for a second copy of it. Otherwise the files of each volume are deleted once it is copied.
+// As in open_cells(), only damage that two attempts find counts.
 Result<> replace_damaged_cells(Disk& disk, const CellDatabaseOptions& options, std::set<VolumeId> volumes,
                                const std::filesystem::path& quarantine_directory);
 

@@ -1,0 +1,124 @@
+// One read returns wrong bytes while cells are opened or replaced.
+
+#include <dlfcn.h>
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <climits>
+
+#include "common/files.h"
+#include "storage/cell_recovery.h"
+#include "tests/storage/store_fixture.h"
+
+namespace {
+
+// The read that decrements it from 0 returns an inverted bit.
+std::atomic<int64_t> remaining_read_count = -1;
+// Of that bit's byte in the read. The middle byte is used if the read is shorter.
+std::atomic<ssize_t> flipped_offset = SSIZE_MAX;
+
+}  // namespace
+
+// Replaces the C library's function in this program.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): glibc uses reserved names.
+extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
+  static const auto read_file = reinterpret_cast<decltype(&pread)>(dlsym(RTLD_NEXT, "pread"));
+  const ssize_t count = read_file(descriptor, buffer, size, offset);
+  if (count > 0 && remaining_read_count-- == 0)
+    static_cast<char*>(buffer)[flipped_offset < count ? flipped_offset.load() : count / 2] ^= 0x40;
+  return count;
+}
+
+namespace twinstore {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The parameter tells whether an earlier replacement was interrupted after it had copied volume 1.
+class TransientReadTest : public testing::TestWithParam<bool> {
+ protected:
+  // Volume 2 has permanent damage.
+  void SetUp() override {
+    Disk disk(original_.get_path(), DiskMode::kModelledSsd, false);
+    CellDatabase database(disk, original_.get_path() / "cells", options_);
+    ASSERT_TRUE(database.open(CellOpenMode::kCreate));
+    for (const VolumeId volume : {1, 2, 3}) {
+      const CellMutation batch = StoreBatch{.space = {volume, 0},
+                                            .cells = std::make_shared<CellMap>(create_cells(volume)),
+                                            .header = "header",
+                                            .applied_index = 1};
+      ASSERT_TRUE(database.write({&batch, 1}));
+    }
+    ASSERT_TRUE(database.flush());
+    const std::vector<fs::path> value_paths = find_files(database.get_directory(), ".values");
+    flip_bit(value_paths.at(1), 0);
+    if (!GetParam()) return;
+    CellDatabase replacement(disk, original_.get_path() / "cells.new", options_);
+    ASSERT_TRUE(replacement.open(CellOpenMode::kCreate));
+    ASSERT_TRUE(copy_volume(database, 1, replacement));
+    ASSERT_TRUE(write_file_atomically(original_.get_path() / "cells/INCOMPLETE", ""));
+    fs::remove(value_paths.at(0));
+  }
+  void TearDown() override {
+    remaining_read_count = -1;
+    flipped_offset = SSIZE_MAX;
+  }
+
+  static CellMap create_cells(VolumeId volume) {
+    CellMap cells{{"large", generate_bytes(volume, 50'000)}};
+    for (int index = 0; index < 20; ++index)
+      cells[std::to_string(index)] = generate_bytes((100 * volume) + index, 500);
+    return cells;
+  }
+
+  // Repeats the replacement after an error, as the next open of the disk does.
+  void replace_cells(Disk& disk) {
+    // No volume is listed, as after the loss of the log.
+    const auto replace = [&] {
+      return replace_damaged_cells(disk, options_, {}, disk.get_directory() / "q");
+    };
+    if (replace()) return;
+    ASSERT_TRUE(resolve_cell_replacement(disk));
+    const Result<> result = replace();
+    ASSERT_TRUE(result) << result.error().message;
+  }
+
+  std::set<VolumeId> list_intact_volumes(Disk& disk) {
+    CellDatabase database(disk, disk.get_directory() / "cells", options_);
+    TWINSTORE_CHECK(database.open(CellOpenMode::kReadOnly).has_value());
+    std::set<VolumeId> volumes;
+    const VolumeHeaders headers = database.read_headers().value();
+    for (const auto& [volume, header] : headers) {
+      const CellPage page = database.scan({.space = {volume, 0}, .max_bytes = SIZE_MAX}, nullptr).value();
+      if (header.header == "header" && CellMap(page.cells.begin(), page.cells.end()) == create_cells(volume))
+        volumes.insert(volume);
+    }
+    return volumes;
+  }
+
+  TemporaryDirectory original_;
+  const CellDatabaseOptions options_{.pool = std::make_shared<ThreadPool>(),
+                                     .block_cache = create_block_cache(0),
+                                     .on_background_error = [](const Error&) {}};
+};
+
+TEST_P(TransientReadTest, BitFlipInAnyOneReadLeavesNoIntactVolumeInTheQuarantine) {
+  int read_index = 0;
+  for (bool is_flipped = true; is_flipped; ++read_index) {
+    SCOPED_TRACE(fmt::format("read_index {}", read_index));
+    const TemporaryDirectory directory;
+    fs::copy(original_.get_path(), directory.get_path(), fs::copy_options::recursive);
+    Disk disk(directory.get_path(), DiskMode::kModelledSsd, false);
+    remaining_read_count = read_index;
+    ASSERT_NO_FATAL_FAILURE(replace_cells(disk));
+    is_flipped = remaining_read_count.exchange(-1) < 0;
+    EXPECT_THAT(list_intact_volumes(disk), testing::ElementsAre(1, 3));
+  }
+  EXPECT_GT(read_index, 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(IsResumed, TransientReadTest, testing::Bool());
+
+}  // namespace
+}  // namespace twinstore
