@@ -50,7 +50,7 @@ IOStatus read_slice(const DiskFile& file, uint64_t offset, std::span<char> buffe
   return convert_result(size);
 }
 
-class SequentialFile final : public rocksdb::FSSequentialFile {
+class SequentialFile : public rocksdb::FSSequentialFile {
  public:
   explicit SequentialFile(std::unique_ptr<DiskFile> file) : file_(std::move(file)) {}
 
@@ -64,9 +64,34 @@ class SequentialFile final : public rocksdb::FSSequentialFile {
     return IOStatus::OK();
   }
 
+ protected:
+  [[nodiscard]] const DiskFile& get_file() const { return *file_; }
+  [[nodiscard]] uint64_t get_offset() const { return offset_; }
+
  private:
   std::unique_ptr<DiskFile> file_;
   uint64_t offset_ = 0;
+};
+
+// In the last block of a MANIFEST, RocksDB takes a wrong record length for a torn write. It then ignores the
+// remaining records, and deletes their tables. Two reads of that block must therefore agree.
+class ManifestFile final : public SequentialFile {
+ public:
+  using SequentialFile::SequentialFile;
+
+  IOStatus Read(size_t size, const IOOptions& options, Slice* result, char* scratch,
+                IODebugContext* context) override {
+    const uint64_t offset = get_offset();
+    IOStatus status = SequentialFile::Read(size, options, result, scratch, context);
+    if (!status.ok() || result->empty() || get_offset() < get_file().get_size()) return status;
+    get_file().evict_pages(offset, 0);
+    std::string buffer(result->size(), '\0');
+    Slice repeated;
+    status = read_slice(get_file(), offset, buffer, &repeated);
+    if (!status.ok() || repeated == *result) return status;
+    return IOStatus::IOError(
+        fmt::format("two reads of {} at offset {} returned different bytes", get_file().get_path(), offset));
+  }
 };
 
 // RocksDB 7.8 fails an assertion if IDENTITY is corrupt, but replaces an empty one. No data depends on it.
@@ -179,6 +204,8 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus NewSequentialFile(const std::string& path, const FileOptions&,
                              std::unique_ptr<rocksdb::FSSequentialFile>* file, IODebugContext*) override {
     if (path.ends_with("/IDENTITY")) return open_file<IdentityFile>(path, FileAccess::kRead, *file);
+    if (std::filesystem::path(path).filename().string().starts_with("MANIFEST-"))
+      return open_file<ManifestFile>(path, FileAccess::kRead, *file);
     return open_file<SequentialFile>(path, FileAccess::kRead, *file);
   }
   IOStatus NewRandomAccessFile(const std::string& path, const FileOptions&,

@@ -118,6 +118,39 @@ TEST_P(TransientReadTest, BitFlipInAnyOneReadLeavesNoIntactVolumeInTheQuarantine
   EXPECT_GT(read_index, 20);
 }
 
+class TransientManifestReadTest : public TransientReadTest {
+ protected:
+  void SetUp() override {}
+};
+
+// RocksDB takes a record that ends beyond the MANIFEST for a torn write.
+TEST_F(TransientManifestReadTest, BitFlipInTheLengthOfTheLastRecordLosesNoFlush) {
+  constexpr ssize_t kHighLengthByteOffset = 5;
+  int read_index = 0;
+  for (bool is_flipped = true; is_flipped; ++read_index) {
+    SCOPED_TRACE(fmt::format("read_index {}", read_index));
+    const TemporaryDirectory directory;
+    Disk disk(directory.get_path(), DiskMode::kModelledSsd, false);
+    CellDatabase database(disk, directory.get_path() / "cells", options_);
+    ASSERT_TRUE(database.open(CellOpenMode::kCreate));
+    flipped_offset = static_cast<ssize_t>(database.find_manifest().value().size) + kHighLengthByteOffset;
+    const CellMutation batch =
+        StoreBatch{.space = {1, 0}, .cells = std::make_shared<CellMap>(create_cells(1)), .header = "header"};
+    ASSERT_TRUE(database.write({&batch, 1}));
+    const CellChecks checks{.min_sequence = database.flush().value()};
+    database.close();
+
+    remaining_read_count = read_index;
+    const bool is_open = open_cells(database, CellOpenMode::kExisting, checks).has_value();
+    is_flipped = remaining_read_count.exchange(-1) < 0;
+    if (!is_open) ASSERT_TRUE(open_cells(database, CellOpenMode::kExisting, checks));
+    EXPECT_EQ(database.get_sequence(), checks.min_sequence);
+    database.close();
+    EXPECT_THAT(list_intact_volumes(disk), testing::ElementsAre(1));
+  }
+  EXPECT_GT(read_index, 4);
+}
+
 INSTANTIATE_TEST_SUITE_P(IsResumed, TransientReadTest, testing::Bool());
 
 }  // namespace

@@ -1,0 +1,14 @@
+# S31: a bit flip in one read of RocksDB's MANIFEST discarded flushed cells
+
+Model-written. Found by a model that fixed S30, by reading and with a unit test. It was not reproduced on real processes.
+
+**How it showed.** `open_cells` succeeded without the last flush, so the disk would have kept its UUID after a loss of durable cells.
+
+**Cause.** The cells are checked through a read-only open, and then opened again for writing. In the MANIFEST's last block, RocksDB takes a wrong record length for a torn write.
+If only the second open read such a length, it ignored the remaining records, and wrote a new MANIFEST without their tables.
+
+**Fix.** The last block of a MANIFEST is read twice, with an eviction from the page cache in between. If the reads differ, the open fails before it changes anything.
+
+**Test.** `BitFlipInTheLengthOfTheLastRecordLosesNoFlush` fails without the fix.
+
+**Cost.** One more read of at most 32 KiB for each open.
