@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <span>
 
+#include "node/round_lookup.h"
 #include "transaction/transaction_plan.h"
 
 namespace twinstore {
@@ -16,12 +17,14 @@ constexpr uint32_t kMaxSkippedRoundCount = 256;
 
 // A commit ends the search even if a restore has reverted it, because only its own request can be judged.
 // Returns null unless the round of `chains` is known to have failed.
-const wire::StoredOutcome* find_round_failure(const wire::TransactionPlan& plan,
+const wire::StoredOutcome* find_round_failure(const RequestContext& caller, const wire::TransactionPlan& plan,
                                               std::span<const OutcomeChain> chains) {
   const wire::StoredOutcome* failure = nullptr;
   for (const OutcomeChain& chain : chains) {
     for (const OutcomeChain::Slot& slot : chain.slots) {
-      if (is_placeholder(slot.outcome) || !is_related_outcome(plan, slot.outcome, chain.query.key)) continue;
+      if (is_placeholder(slot.outcome) || (!is_related_outcome(plan, slot.outcome, chain.query.key) &&
+                                           !is_run_of_nested_token(caller, plan, slot.outcome)))
+        continue;
       if (!is_failed_condition(slot.outcome)) return nullptr;
       // Only the round's request shows whether another token's outcome counts for it.
       const auto& prefixes = slot.outcome.write_prefixes();
@@ -106,6 +109,7 @@ struct RoundCopy {
   std::vector<OutcomeQuery> queries;
   uint32_t end_number;
   Timestamp min_version;
+  RoundCheck check_round;
   std::function<void(Result<>)> done;
 };
 
@@ -123,6 +127,8 @@ void copy_rounds(const std::shared_ptr<const RoundCopy>& copy, uint32_t first_nu
     std::vector<OutcomeChain> changed_chains;
     for (std::span rest(*chains); !rest.empty(); rest = rest.subspan(copy->queries.size())) {
       const std::span round = rest.first(copy->queries.size());
+      if (Result<> checked = copy->check_round({round.begin(), round.end()}); !checked)
+        return copy->done(std::move(checked));
       for (OutcomeChain target : round) {
         bool is_changed = has_old_slot(target, copy->min_version);
         for (const OutcomeChain& source : round) is_changed |= append_failures(copy->plan, source, target);
@@ -165,7 +171,7 @@ struct RoundSearch : std::enable_shared_from_this<RoundSearch> {
                   if (!chains) return done(tl::unexpected(chains.error()));
                   for (std::span rest(*chains); !rest.empty(); rest = rest.subspan(first_queries.size())) {
                     const wire::StoredOutcome* failure =
-                        find_round_failure(plan, rest.first(first_queries.size()));
+                        find_round_failure(context, plan, rest.first(first_queries.size()));
                     if (failure == nullptr) return renew_failures();
                     skip_round(rest.first(first_queries.size()), *failure);
                   }
@@ -223,9 +229,10 @@ void store_skipped_round(const OutcomeBackend& backend, RequestContext context,
 
 void copy_failed_rounds(const OutcomeBackend& backend, RequestContext context,
                         const wire::TransactionPlan& plan, const std::vector<OutcomeQuery>& queries,
-                        uint32_t round_number, Timestamp min_version, std::function<void(Result<>)> done) {
-  copy_rounds(std::make_shared<RoundCopy>(
-                  RoundCopy{backend, context, plan, queries, round_number, min_version, std::move(done)}),
+                        uint32_t round_number, Timestamp min_version, RoundCheck check_round,
+                        std::function<void(Result<>)> done) {
+  copy_rounds(std::make_shared<RoundCopy>(RoundCopy{backend, context, plan, queries, round_number,
+                                                    min_version, std::move(check_round), std::move(done)}),
               1);
 }
 

@@ -27,11 +27,15 @@ void store_skipped_round(const OutcomeBackend& backend, RequestContext context,
                          const wire::TransactionPlan& plan, const std::vector<OutcomeChain>& chains,
                          const wire::StoredOutcome& failure, std::function<void(Result<>)> done);
 
+using RoundCheck = std::function<Result<>(std::vector<OutcomeChain>)>;
+
 // Copies the helper's failures before round `round_number` to each keyspace of `queries` that lacks them.
-// `queries` are those of `plan`, that round. `backend` must outlive the call.
+// `queries` are those of `plan`, that round. `check_round` gets the chains of each earlier round before they
+// are written, and its error ends the copy. `backend` must outlive the call.
 void copy_failed_rounds(const OutcomeBackend& backend, RequestContext context,
                         const wire::TransactionPlan& plan, const std::vector<OutcomeQuery>& queries,
-                        uint32_t round_number, Timestamp min_version, std::function<void(Result<>)> done);
+                        uint32_t round_number, Timestamp min_version, RoundCheck check_round,
+                        std::function<void(Result<>)> done);
 
 // The id of round `round_number` of the transaction that has the round `round_id`.
 std::string make_round_id(const std::string& round_id, uint32_t round_number);

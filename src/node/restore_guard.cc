@@ -25,6 +25,7 @@ namespace {
 // Bounds the rounds in which the id's chain does not grow.
 constexpr int kMaxRoundCount = 8;
 constexpr uint32_t kConflictRetryMs = 50;
+constexpr std::string_view kOtherTokenOrigin = "under a token with other prefixes";
 
 // The outcome that answers a request; null if there is none.
 using Verdict = Result<const wire::StoredOutcome*>;
@@ -77,16 +78,6 @@ bool has_common_write_key(const RequestContext& caller, const wire::StoredOutcom
                                [&](const std::string& other) { return other.starts_with(prefix); });
   };
   return !has_write_prefixes(caller) || std::ranges::any_of(*caller.write_prefixes, overlaps_outcome);
-}
-
-// Whether `caller` may write every key that the token that stored `outcome` could.
-bool covers_token(const RequestContext& caller, const wire::StoredOutcome& outcome) {
-  const auto is_covered = [&](const std::string& other) {
-    return std::ranges::any_of(*caller.write_prefixes,
-                               [&](const std::string& prefix) { return other.starts_with(prefix); });
-  };
-  return !has_write_prefixes(caller) ||
-         (!outcome.write_prefixes().empty() && std::ranges::all_of(outcome.write_prefixes(), is_covered));
 }
 
 // Whether the outcomes are of one token, or of one request and its resend.
@@ -256,14 +247,14 @@ bool is_in_mutated_keyspace(const v1::CommitRequest& request, const std::vector<
   });
 }
 
-// For a commit that may be of an earlier run of the helper of `request`, or of another transaction.
-tl::unexpected<Error> make_ambiguous_commit_error(const v1::CommitRequest& request,
+// For a commit that may be of an earlier run of the caller's helper, or of another transaction.
+tl::unexpected<Error> make_ambiguous_commit_error(const std::string& transaction_id,
                                                   const wire::StoredOutcome& outcome,
                                                   std::string_view origin) {
   return make_error(ErrorCode::kFailedPrecondition,
                     "transactionId {} committed at version {} {}, in an earlier run or in another "
                     "transaction; this run applied nothing; check the records",
-                    quote_text(request.transaction_id()), outcome.response().version(), origin);
+                    quote_text(transaction_id), outcome.response().version(), origin);
 }
 
 bool is_already_exists(const Verdict& verdict) {
@@ -306,25 +297,34 @@ Verdict refuse_released_commit(const v1::CommitRequest& request, const std::vect
                                const wire::StoredOutcome& outcome, Verdict verdict) {
   if (is_already_exists(verdict) && has_unknown_read_keys(outcome) &&
       !is_in_mutated_keyspace(request, chains, outcome))
-    return make_ambiguous_commit_error(request, outcome, "on an earlier release");
+    return make_ambiguous_commit_error(request.transaction_id(), outcome, "on an earlier release");
   return verdict;
 }
 
-// Judges the foreign outcomes under the id of a round. Nothing tells whether a token whose prefixes overlap
-// the caller's is another office's, or one that the caller's has replaced. For a round with mutations, only a
-// narrower token's helper with the same read keys counts, so that offices cannot take each other's ids.
-Verdict judge_overlapping_tokens(const RestoreHistory& history, const RequestContext& caller,
-                                 const v1::CommitRequest& request, const wire::TransactionPlan& plan,
-                                 const std::vector<OutcomeChain>& chains) {
+// Judges the outcomes for which is_run_of_nested_token() holds, whether or not they are related or foreign to
+// `request`. Returns a failed condition, null, or an error for a commit that is not reverted.
+Verdict judge_nested_tokens(const RestoreHistory& history, const RequestContext& caller,
+                            const v1::CommitRequest& request, const wire::TransactionPlan& plan,
+                            const std::vector<OutcomeChain>& chains) {
   return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
-    const bool may_be_earlier_run =
-        request.mutations().empty() ? has_common_write_key(caller, outcome)
-                                    : has_same_read_keys(plan, outcome) && covers_token(caller, outcome) &&
-                                          is_foreign_outcome(caller, request, outcome);
-    if (!may_be_earlier_run) return nullptr;
+    if (!is_run_of_nested_token(caller, plan, outcome)) return nullptr;
+    if (is_failed_condition(outcome)) return &outcome;
+    if (!is_committed(outcome) ||
+        judge_helper_commit(history, request, plan, outcome).value_or(&outcome) == nullptr)
+      return nullptr;
+    return make_ambiguous_commit_error(chains.front().query.transaction_id, outcome, kOtherTokenOrigin);
+  });
+}
+
+// Judges the foreign outcomes under the id of a round without mutations. Nothing tells whether a token whose
+// prefixes overlap the caller's is another office's, or one that the caller's has replaced.
+Verdict judge_overlapping_tokens(const RestoreHistory& history, const RequestContext& caller,
+                                 const v1::CommitRequest& request, const std::vector<OutcomeChain>& chains) {
+  return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
+    if (!has_common_write_key(caller, outcome)) return nullptr;
     if (is_failed_condition(outcome)) return &outcome;
     if (!is_committed(outcome) || history.is_reverted_for_all_keys(outcome)) return nullptr;
-    return make_ambiguous_commit_error(request, outcome, "under a token with other prefixes");
+    return make_ambiguous_commit_error(request.transaction_id(), outcome, kOtherTokenOrigin);
   });
 }
 
@@ -337,10 +337,11 @@ const wire::StoredOutcome* find_failed_condition(const RequestContext& caller,
   });
 }
 
-// Judges the outcomes under the id of a transaction helper's `request`.
+// Judges the outcomes under the id of a transaction helper's `request`. `nested` is the result of
+// judge_nested_tokens().
 Verdict judge_round(const RestoreHistory& history, const RequestContext& caller,
                     const v1::CommitRequest& request, const wire::TransactionPlan& plan,
-                    const std::vector<OutcomeChain>& chains) {
+                    const std::vector<OutcomeChain>& chains, const Verdict& nested) {
   // After a failure the helper starts another round, so any commit that is not reverted comes first.
   Verdict verdict = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
     if (!is_committed(outcome) || is_foreign_outcome(caller, request, outcome)) return nullptr;
@@ -348,9 +349,10 @@ Verdict judge_round(const RestoreHistory& history, const RequestContext& caller,
                                   judge_helper_commit(history, request, plan, outcome));
   });
   if (!verdict || *verdict != nullptr) return verdict;
-  verdict = judge_overlapping_tokens(history, caller, request, plan, chains);
-  if (!verdict && !request.mutations().empty()) return verdict;
+  if (!nested) return nested;
   if (const wire::StoredOutcome* failure = find_failed_condition(caller, request, chains)) return failure;
+  if (request.mutations().empty()) verdict = judge_overlapping_tokens(history, caller, request, chains);
+  if (verdict && *verdict == nullptr) verdict = nested;
   if (!verdict || *verdict != nullptr || request.mutations().empty()) return verdict;
   return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
     if (outcome.error().empty() || is_foreign_outcome(caller, request, outcome)) return nullptr;
@@ -380,7 +382,7 @@ Verdict judge_resend(const RestoreHistory& history, const RequestContext& caller
 // GetTransaction with its first mutation's key. It starts another round if either call returns a failure.
 Verdict judge_unnumbered_round(const RestoreHistory& history, const RequestContext& caller,
                                const v1::CommitRequest& request, const wire::TransactionPlan& plan,
-                               const std::vector<OutcomeChain>& chains) {
+                               const std::vector<OutcomeChain>& chains, const Verdict& nested) {
   OutcomeChain lookup_chain = chains.front();
   remove_foreign_outcomes(caller, chains.front().query.key, lookup_chain);
   const Verdict lookup = judge_lookup(history, lookup_chain);
@@ -389,32 +391,34 @@ Verdict judge_unnumbered_round(const RestoreHistory& history, const RequestConte
     if (!is_committed(outcome)) return nullptr;
     Verdict commit = judge_resend(history, caller, request, plan, outcome);
     if (is_already_exists(commit) && lookup_hides_commits)
-      return make_ambiguous_commit_error(request, outcome, "with other keys");
+      return make_ambiguous_commit_error(request.transaction_id(), outcome, "with other keys");
     return refuse_released_commit(request, chains, outcome, std::move(commit));
   });
   if (!verdict || *verdict != nullptr) return verdict;
+  if (!nested) return nested;
   const bool can_look_up_failure =
       find_failed_condition(caller, request, std::span(&lookup_chain, 1)) != nullptr;
-  return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
+  verdict = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
     Verdict failure = judge_resend(history, caller, request, plan, outcome);
     if (is_already_exists(failure) && !can_look_up_failure && find_copy(lookup_chain, outcome) == nullptr &&
         (is_failed_condition(outcome) || is_own_outcome(caller, outcome)))
       return &outcome;
     return failure;
   });
+  return verdict && *verdict == nullptr ? nested : verdict;
 }
 
 // Returns the failure for which a helper of release 0.2.0 would skip the round of `request`, or null.
-const wire::StoredOutcome* find_unnumbered_failure(const RestoreHistory& history,
-                                                   const RequestContext& caller,
-                                                   const v1::CommitRequest& request,
-                                                   const wire::TransactionPlan& plan,
-                                                   const std::vector<OutcomeChain>& chains) {
-  if (request.round_number() != 0 || !may_be_helper_round(request)) return nullptr;
+const wire::StoredOutcome* find_unnumbered_failure(
+    const RestoreHistory& history, const RequestContext& caller, const v1::CommitRequest& request,
+    const wire::TransactionPlan& plan, const std::vector<OutcomeChain>& chains, const Verdict& nested) {
+  if (request.round_number() != 0 || !may_be_helper_round(request) || !nested) return nullptr;
   const Verdict commit = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
     return is_committed(outcome) ? judge_resend(history, caller, request, plan, outcome) : nullptr;
   });
-  return commit && *commit == nullptr ? find_failed_condition(caller, request, chains) : nullptr;
+  if (!commit || *commit != nullptr) return nullptr;
+  const wire::StoredOutcome* failure = find_failed_condition(caller, request, chains);
+  return failure != nullptr ? failure : *nested;
 }
 
 // Whether a keyspace that `request` mutates has a commit that keeps it from running.
@@ -446,9 +450,10 @@ std::vector<OutcomeChain> hide_released_lookup_outcomes(std::vector<OutcomeChain
 
 Verdict judge_commit(const RestoreHistory& history, const RequestContext& caller,
                      const v1::CommitRequest& request, const wire::TransactionPlan& plan,
-                     const std::vector<OutcomeChain>& chains) {
-  if (request.round_number() != 0) return judge_round(history, caller, request, plan, chains);
-  if (may_be_helper_round(request)) return judge_unnumbered_round(history, caller, request, plan, chains);
+                     const std::vector<OutcomeChain>& chains, const Verdict& nested) {
+  if (request.round_number() != 0) return judge_round(history, caller, request, plan, chains, nested);
+  if (may_be_helper_round(request))
+    return judge_unnumbered_round(history, caller, request, plan, chains, nested);
   return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) {
     return judge_resend(history, caller, request, plan, outcome);
   });
@@ -647,8 +652,19 @@ void RestoreGuard::run_after_failed_rounds(const CommitPointer& pending) {
              has_same_read_keys(plan, *cell.outcome) && is_own_outcome(pending->context, *cell.outcome);
     };
     if (cells && std::ranges::all_of(*cells, has_recent_failure)) return run_after_lookup(pending);
+    // The commit of a token for one keyspace is not in the keyspaces that were read, so its round may have
+    // missed it.
+    const auto check_round = [this, pending, plan](std::vector<OutcomeChain> chains) -> Result<> {
+      chains = combine_absences(std::move(chains), &pending->request, &plan);
+      const Verdict nested =
+          judge_nested_tokens(get_history(), pending->context, pending->request, plan, chains);
+      if (nested) return {};
+      pending->earlier_commit_error = nested.error();
+      return tl::unexpected(nested.error());
+    };
     copy_failed_rounds(backend_, pending->context, plan, queries, pending->request.round_number(),
-                       min_version, [this, pending](const Result<>& copied) {
+                       min_version, check_round, [this, pending](const Result<>& copied) {
+                         if (pending->earlier_commit_error) return resolve_used_id(pending);
                          if (!copied) return pending->report_error(copied.error());
                          run_after_lookup(pending);
                        });
@@ -752,14 +768,19 @@ void RestoreGuard::resolve_used_id(const CommitPointer& pending) {
             get_history().find_transaction_restore(pending->request.transaction_id()) != nullptr)
           return run_in_slot(pending, 0);
         const std::vector<OutcomeChain> related = select_related_outcomes(*pending, plan, *chains);
+        const std::vector<OutcomeChain> combined = combine_absences(*chains, &pending->request, &plan);
+        const Verdict nested =
+            pending->earlier_commit_error
+                ? tl::unexpected(*pending->earlier_commit_error)
+                : judge_nested_tokens(get_history(), pending->context, pending->request, plan, combined);
         const Verdict verdict =
-            judge_commit(get_history(), pending->context, pending->request, plan, related);
+            judge_commit(get_history(), pending->context, pending->request, plan, related, nested);
         if (!verdict && !is_already_exists(verdict) && !pending->has_later_commit.has_value() &&
             related.back().query.is_lookup_only && !pending->request.mutations().empty() &&
             find_failed_condition(pending->context, pending->request, related) != nullptr)
           return find_later_commit(pending, pending->request.transaction_id());
-        if (const wire::StoredOutcome* failure =
-                find_unnumbered_failure(get_history(), pending->context, pending->request, plan, related)) {
+        if (const wire::StoredOutcome* failure = find_unnumbered_failure(
+                get_history(), pending->context, pending->request, plan, related, nested)) {
           return store_skipped_round(
               backend_, pending->context, plan, *chains, *failure,
               [this, pending, answer = verdict.map([](const wire::StoredOutcome* outcome) {

@@ -47,6 +47,9 @@ class RestoreGuard {
     std::vector<OutcomeChain> chains = {};
     // The result of find_later_commit(), if that has run.
     std::optional<bool> has_later_commit = std::nullopt;
+    // Set if a wider or narrower token has committed an earlier round. Only a commit of this round outranks
+    // it.
+    std::optional<Error> earlier_commit_error = std::nullopt;
   };
   using CommitPointer = std::shared_ptr<PendingCommit>;
 

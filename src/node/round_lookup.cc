@@ -12,6 +12,8 @@
 namespace twinstore {
 namespace {
 
+using PrefixList = google::protobuf::RepeatedPtrField<std::string>;
+
 // The key ranges of the restores that may have stored unexpired outcomes from another cluster's backup.
 std::vector<KeyRange> list_imported_ranges(const wire::ClusterSettings& settings) {
   std::vector<KeyRange> ranges;
@@ -33,7 +35,25 @@ bool may_write_keyspace(const RequestContext& caller, const std::string& keyspac
          });
 }
 
+// Whether a token with `prefixes` may write every key that one with `other_prefixes` may. A token without
+// prefixes may write all keys.
+bool covers_prefixes(const PrefixList& prefixes, const PrefixList& other_prefixes) {
+  const auto is_covered = [&](const std::string& other) {
+    return std::ranges::any_of(prefixes,
+                               [&](const std::string& prefix) { return other.starts_with(prefix); });
+  };
+  return prefixes.empty() || (!other_prefixes.empty() && std::ranges::all_of(other_prefixes, is_covered));
+}
+
 }  // namespace
+
+bool is_run_of_nested_token(const RequestContext& caller, const wire::TransactionPlan& plan,
+                            const wire::StoredOutcome& outcome) {
+  const PrefixList no_prefixes;
+  const PrefixList& prefixes = caller.write_prefixes != nullptr ? *caller.write_prefixes : no_prefixes;
+  return has_same_read_keys(plan, outcome) && covers_prefixes(prefixes, outcome.write_prefixes()) !=
+                                                  covers_prefixes(outcome.write_prefixes(), prefixes);
+}
 
 bool may_be_helper_round(const v1::CommitRequest& request) {
   const std::string& id = request.transaction_id();

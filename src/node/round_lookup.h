@@ -11,6 +11,13 @@ namespace twinstore {
 // Whether `request` may be a round of a transaction helper. Those of release 0.2.0 set no round_number.
 bool may_be_helper_round(const v1::CommitRequest& request);
 
+// The rule for replaced tokens: whether `outcome` is of a helper that read the keys of `plan`, and whose
+// token was wider or narrower than that of `caller`. It may then be of an earlier run, whatever either run
+// mutates, so its failure ends the round and its commit refuses it. Tokens of which neither covers the other
+// count as those of two offices, which may share an id.
+bool is_run_of_nested_token(const RequestContext& caller, const wire::TransactionPlan& plan,
+                            const wire::StoredOutcome& outcome);
+
 // One query for each keyspace that `request` neither reads nor mutates, but that may have the only outcome of
 // an earlier run of its transaction helper.
 std::vector<OutcomeQuery> list_lookup_only_queries(const ClusterMap& map, const RequestContext& caller,

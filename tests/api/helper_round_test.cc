@@ -27,9 +27,15 @@ v1::CommitRequest add_conflict(v1::CommitRequest request) {
   return request;
 }
 
-// Round 1 as a helper of release 0.2.0 sends it.
-v1::CommitRequest make_released_round(const Keys& mutated_keys) {
-  v1::CommitRequest request = make_round(1, mutated_keys);
+// As ApiService passes it on for a token that may write only one keyspace.
+v1::CommitRequest omit_read_keyspaces(v1::CommitRequest request) {
+  request.set_omits_condition_keyspaces(true);
+  return request;
+}
+
+// A round as a helper of release 0.2.0 sends it.
+v1::CommitRequest make_released_round(const Keys& mutated_keys, uint32_t number = 1) {
+  v1::CommitRequest request = make_round(number, mutated_keys);
   request.clear_round_number();
   return request;
 }
@@ -348,6 +354,100 @@ TEST_F(HelperRoundTest, WiderTokenFindsTheCommitOfATokenForOneUnreadKeyspace) {
   EXPECT_EQ(get_error_code(make_round(2, {}), office_a_), std::nullopt);
 }
 
+TEST_F(HelperRoundTest, WiderTokenFindsTheCommitOfATokenForOneReadKeyspace) {
+  ASSERT_TRUE(send_round(omit_read_keyspaces(add_conflict(make_round(1, {"north/fee"}))), {"north/"}));
+  ASSERT_TRUE(send_round(omit_read_keyspaces(make_round(2, {"north/fee"})), {"north/"}));
+  EXPECT_EQ(get_next_round(make_round(1, {"south/fee"})), 2);
+  for (const auto& request : {make_round(2, {"south/fee"}), add_conflict(make_round(2, {"south/fee"}))})
+    EXPECT_EQ(get_error_code(request), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(cluster_.execution_count, 1);
+}
+
+TEST_F(HelperRoundTest, LaterRoundFindsTheCommitThatAnEarlierRoundMissed) {
+  const auto make_fee_round = [](uint32_t number, const Keys& keys) {
+    return make_round(number, keys, "south/rate");
+  };
+  ASSERT_TRUE(send_round(omit_read_keyspaces(make_fee_round(1, {"north/fee"})), {"north/"}));
+  for (const uint32_t number : {1, 2})
+    ASSERT_TRUE(send_round(add_conflict(make_fee_round(number, {"south/fee"}))));
+  // Round 2 has a stored failure, and round 3 has no outcome.
+  for (const uint32_t number : {2, 3}) {
+    const Result<v1::CommitResponse> result = send_round(make_fee_round(number, {"north/fee"}));
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error().code, ErrorCode::kFailedPrecondition);
+    EXPECT_NE(result.error().message.find("\"id.1\" committed"), std::string::npos) << result.error().message;
+  }
+  EXPECT_EQ(cluster_.execution_count, 1);
+  EXPECT_EQ(get_error_code(make_fee_round(1, {})), ErrorCode::kFailedPrecondition);
+}
+
+TEST_F(HelperRoundTest, ResendOfACommittedRoundIgnoresAnotherTokensEarlierCommit) {
+  const auto make_fee_round = [](uint32_t number, const Keys& keys) {
+    return make_round(number, keys, "south/rate");
+  };
+  ASSERT_TRUE(send_round(add_conflict(make_fee_round(1, {"south/fee"}))));
+  const Timestamp version = send_round(make_fee_round(2, {"north/fee"})).value().version();
+  RestoreModel source({"other", 2}, 2'000'000);
+  google::protobuf::RepeatedPtrField<std::string> prefixes;
+  prefixes.Add("north/a/");
+  ASSERT_TRUE(source.commit(omit_read_keyspaces(make_fee_round(1, {"north/a/issued"})),
+                            {.write_prefixes = &prefixes}));
+  cluster_.restore_backup(source.create_backup(), "north/a/");
+  cluster_.advance_hours(1);
+  EXPECT_EQ(send_round(make_fee_round(2, {"north/fee"})).value().version(), version);
+}
+
+TEST_F(HelperRoundTest, TokenForOneKeyspaceFindsTheCommitOfAWiderToken) {
+  ASSERT_TRUE(send_round(add_conflict(make_round(1, {"south/fee"}))));
+  ASSERT_TRUE(send_round(make_round(2, {"south/fee"})));
+  const RestoreModel::Copy committed = cluster_.create_copy();
+  for (const Keys& keys : {Keys{"north/a/issued"}, Keys{}}) {
+    cluster_.roll_back(committed);
+    EXPECT_EQ(get_next_round(omit_read_keyspaces(make_round(1, keys)), office_a_), 2);
+    EXPECT_EQ(get_error_code(omit_read_keyspaces(make_round(2, keys)), office_a_),
+              ErrorCode::kFailedPrecondition);
+    EXPECT_FALSE(cluster_.state.records.contains("north/a/issued"));
+  }
+}
+
+TEST_F(HelperRoundTest, TokenForOneKeyspaceSkipsTheCopiedFailureOfAWiderToken) {
+  ASSERT_TRUE(send_round(add_conflict(make_round(1, {"south/fee"}, "south/rate"))));
+  const v1::CommitRequest second = make_round(2, {"north/fee"}, "south/rate");
+  const Timestamp version = send_round(second).value().version();
+  EXPECT_EQ(get_next_round(omit_read_keyspaces(make_round(1, {"north/fee"}, "south/rate")), {"north/"}), 2);
+  EXPECT_EQ(send_round(omit_read_keyspaces(second), {"north/"}).value().version(), version);
+}
+
+TEST_F(HelperRoundTest, NarrowerTokenRunsAfterARestoreRevertsTheCommitOfAWiderToken) {
+  const auto backup = cluster_.create_backup();
+  ASSERT_TRUE(send_round(make_round(1, {"south/fee"})));
+  cluster_.restore_backup(backup, "");
+  ASSERT_TRUE(send_round(omit_read_keyspaces(make_round(1, {"north/a/issued"})), office_a_));
+  EXPECT_EQ(cluster_.execution_count, 2);
+}
+
+TEST_F(HelperRoundTest, TokenForOneKeyspaceSharesAnIdWithOtherOfficesAndOtherReadKeys) {
+  ASSERT_TRUE(send_round(make_round(1, {"south/a/fee"}), {"north/stock/", "south/a/"}));
+  ASSERT_TRUE(send_round(make_round(1, {"south/fine"}, "north/rate")));
+  ASSERT_TRUE(send_round(omit_read_keyspaces(make_round(1, {"north/a/issued"})), office_a_));
+  EXPECT_EQ(cluster_.execution_count, 3);
+}
+
+TEST_F(HelperRoundTest, ReleasedHelpersRerunWithAWiderTokenAppliesNothing) {
+  ASSERT_TRUE(send_round(add_conflict(make_released_round({"north/a/issued"})), office_a_));
+  const Timestamp version =
+      send_round(make_released_round({"north/a/issued"}, 2), office_a_).value().version();
+  const Keys keys = {"north/a/issued", "north/fee"};
+  for (int count = 0; count < 2; ++count) {
+    const Result<v1::CommitResponse> first = send_round(make_released_round(keys));
+    ASSERT_TRUE(first) << first.error().message;
+    EXPECT_EQ(first->outcome(), v1::OUTCOME_CONDITION_FAILED);
+    EXPECT_EQ(get_error_code(make_released_round(keys, 2)), ErrorCode::kFailedPrecondition);
+  }
+  EXPECT_EQ(send_round(make_released_round({"north/a/issued"}, 2)).value().version(), version);
+  EXPECT_EQ(cluster_.execution_count, 1);
+}
+
 TEST_F(HelperRoundTest, OnlyARestoreOfAMutatedKeyspaceMakesACommitUncertain) {
   const auto backup = cluster_.create_backup();
   ASSERT_TRUE(send_round(make_round(1, {"north/fee"})));
@@ -412,7 +512,7 @@ TEST_F(HelperRoundTest, ReleasedHelpersLookupIsExpectedToMissItsCommitInAnotherK
 TEST_F(HelperRoundTest, ResendWithARoundIdIsExpectedToMissItsFailureAfterARelatedCommit) {
   const v1::CommitRequest failed = add_conflict(make_released_round({"north/a/issued"}));
   ASSERT_TRUE(send_round(failed, {"north/a/", "south/a/"}));
-  ASSERT_NE(send_round(make_released_round({"south/fee"})).value().version(), 0);
+  ASSERT_NE(send_round(make_released_round({"south/fee"}), {"north/a/", "south/fee"}).value().version(), 0);
   const bool has_outcome = send_round(failed, {"north/a/", "south/a/"}).has_value();
   ASSERT_FALSE(has_outcome) << "the bug is fixed: require has_outcome";
   GTEST_SKIP() << "expected failure: the resend of a failed request gets an error instead of its outcome";
@@ -427,11 +527,18 @@ TEST_F(HelperRoundTest, WiderTokensRerunInAnotherKeyspaceIsExpectedToApplyAgain)
   GTEST_SKIP() << "expected failure: the rerun commits a second time";
 }
 
-TEST_F(HelperRoundTest, ReleasedHelpersRerunWithAWiderTokenIsExpectedToApplyAgain) {
-  const Timestamp version = send_round(make_released_round({"north/a/issued"}), office_a_).value().version();
-  const v1::CommitResponse rerun =
-      send_round(make_released_round({"north/a/issued", "north/fee"})).value_or(v1::CommitResponse());
-  ASSERT_GT(rerun.version(), version) << "the bug is fixed: require an error";
+TEST_F(HelperRoundTest, NarrowerTokensRerunInAnUnusedKeyspaceIsExpectedToApplyAgain) {
+  ASSERT_NE(send_round(make_round(1, {"north/fee"})).value().version(), 0);
+  std::ignore = send_round(omit_read_keyspaces(make_round(1, {"south/fee"})), {"south/"});
+  ASSERT_EQ(cluster_.execution_count, 2) << "the bug is fixed: require 1";
+  GTEST_SKIP() << "expected failure: the rerun commits a second time";
+}
+
+// The requests equal those of two offices' first runs.
+TEST_F(HelperRoundTest, RerunOfATokenThatGainedAndLostAPrefixIsExpectedToApplyAgain) {
+  ASSERT_NE(send_round(make_round(1, {"north/stock/plates"}), office_a_).value().version(), 0);
+  std::ignore = send_round(make_round(1, {"north/stock/plates", "north/b/issued"}), office_b_);
+  ASSERT_EQ(cluster_.execution_count, 2) << "the bug is fixed: require 1";
   GTEST_SKIP() << "expected failure: the rerun commits a second time";
 }
 

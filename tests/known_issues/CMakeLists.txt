@@ -15,8 +15,9 @@ foreach(line ${lines})
   endif()
 endforeach()
 
-# Regression tests of C72 and N32, which share the lab of the scripts above.
-foreach(name other_offices_failure_hides_commit reader_lookup_returns_wrong_outcome)
+# Regression tests of C72 to C74 and N32, which share the lab of the scripts above.
+foreach(name other_offices_failure_hides_commit reader_lookup_returns_wrong_outcome
+    conflict_skips_committed_round narrower_token_applies_again)
   add_test(NAME regression.${name} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known/${name}.py)
   set_tests_properties(regression.${name} PROPERTIES PROCESSORS 2 TIMEOUT 600)
