@@ -158,6 +158,16 @@ TEST_F(ClientTest, FailsOverFromASilentSiteWithAnEmptyBudget) {
   for (const auto& call : calls) ASSERT_EQ(call.second.body, request.SerializeAsString());
 }
 
+TEST_F(ClientTest, ConcurrentFirstCallsFindTheOnlyReachableNodeWithAnEmptyBudget) {
+  set_both_sites({.is_silent = true});
+  for (const auto& node : routes.nodes()) {
+    nodes[node.url()].is_silent = false;
+    client = std::make_unique<Client>(runtime, *this, config, ClientOptions{.max_retry_tokens = 0});
+    EXPECT_LT(run_load(60), 1s) << node.url();
+    nodes[node.url()].is_silent = true;
+  }
+}
+
 TEST_F(ClientTest, NewClientFindsTheOnlyReachableNode) {
   set_both_sites({.is_silent = true});
   for (const auto& node : routes.nodes()) {

@@ -103,18 +103,26 @@ class ClientNetworkTest(LabTestCase):
         self.mock_name_server(lambda _: [listener.getsockname()[1], self.port])
         self.assertEqual(self.create_client("https://dual.test").get(["north/absent"])[0].version, 0)
 
-    def create_client_with_silent_urls(self) -> Client:
-        """Only the last of its 48 URLs answers, and it starts at each site's first."""
+    def create_client_with_silent_urls(self, live_index: int = 47) -> Client:
+        """Of its 48 URLs, only the one at `live_index` answers. It starts at each site's first."""
         listeners = [self.enterContext(socket.create_server(("127.0.0.1", 0))) for _ in range(47)]
         for listener in listeners[::2]:
             drop_incoming_packets(listener)
         urls = [f"https://127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
-        sites = {"south": urls[:24], "north": [*urls[24:], self.config.sites["north"][0]]}
+        urls.insert(live_index, self.config.sites["north"][0])
+        sites = {"south": urls[:24], "north": urls[24:]}
         with mock.patch("random.randrange", return_value=0):
             return self.enterContext(Client(dataclasses.replace(self.config, sites=sites, home_site="south")))
 
     def test_first_call_succeeds_although_most_urls_are_silent(self) -> None:
         self.assertEqual(self.create_client_with_silent_urls().get(["north/absent"], timeout=30)[0].version, 0)
+
+    def test_failover_to_the_url_that_answers_needs_no_retry_token(self) -> None:
+        self.enterContext(mock.patch("twinstore.dispatcher.MAX_RETRY_TOKENS", 0))
+        # Without probes, the third attempt would select index 1.
+        for live_index in (47, 1):
+            client = self.create_client_with_silent_urls(live_index)
+            self.assertEqual(client.get(["north/absent"], timeout=30)[0].version, 0)
 
     def test_calls_without_a_hedge_find_the_url_that_answers(self) -> None:
         self.enterContext(mock.patch("twinstore.dispatcher.MIN_HEDGE_DELAY_SECONDS", 60))

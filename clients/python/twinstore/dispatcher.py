@@ -187,8 +187,9 @@ class Dispatcher:
                 attempt = self._select_node(in_flight, is_retry=bool(errors))
                 # A probe may be answered only after the last attempt has started.
                 max_count = MAX_ATTEMPTS_IN_FLIGHT + (attempt.is_selected_by_probe and needs_probes())
-                # The first hedge is failover, which the budget never blocks.
-                if len(in_flight) < 2 or (len(in_flight) < max_count and self._take_retry_token()):
+                # The budget never blocks failover: the first hedge, or one that leaves silent URLs for a live one.
+                is_failover = len(in_flight) < 2 or (needs_probes() and self._is_only_live_attempt(attempt, in_flight))
+                if len(in_flight) < max_count and (is_failover or self._take_retry_token()):
                     in_flight.append(attempt)
                     WORKER_POOL.get_value().start_task(partial(run_attempt, in_flight[-1]))
                 next_attempt_time = now + hedge_delay * len(in_flight) if is_idempotent else math.inf
@@ -258,6 +259,11 @@ class Dispatcher:
                     if urls := [url for url in candidate.urls if url in unused_urls]:
                         return Attempt(candidate, random.choice(urls), now, is_selected_by_probe=True)
             return Attempt(site, site.urls[index], now)
+
+    def _is_only_live_attempt(self, attempt: Attempt, in_flight: list[Attempt]) -> bool:
+        """Whether the URL of `attempt` answered the probes, and none of `in_flight` did. A busy node answers them."""
+        with self._lock.get_value():
+            return attempt.url in self._live_urls and self._live_urls.isdisjoint(other.url for other in in_flight)
 
     def _start_probes(self) -> float:
         """Probes every URL, at most once in PROBE_INTERVAL_SECONDS. Returns when the latest probes started."""

@@ -196,8 +196,9 @@ export class Dispatcher {
         const attempt = this.selectNode([...inFlight], errors.length > 0);
         // A probe may be answered only after the last attempt has started.
         const maxCount = maxAttemptsInFlight + (attempt.isSelectedByProbe && needsProbes([...inFlight]) ? 1 : 0);
-        // The first hedge is failover, which the budget never blocks.
-        if (inFlight.size < 2 || (inFlight.size < maxCount && this.takeRetryToken())) {
+        // The budget never blocks failover: the first hedge, or one that leaves silent URLs for a live one.
+        const isFailover = inFlight.size < 2 || (needsProbes([...inFlight]) && this.isOnlyLiveAttempt(attempt, [...inFlight]));
+        if (inFlight.size < maxCount && (isFailover || this.takeRetryToken())) {
           inFlight.add(attempt);
           const onHeader = (headers: Headers): void => {
             if (headers.has("twinstore-slow-node")) this.leaveNode(attempt);
@@ -253,6 +254,12 @@ export class Dispatcher {
       }
     }
     return { site, nodeIndex, startTime: now };
+  }
+
+  /** Whether the URL of `attempt` answered the probes, and none of `inFlight` did. A busy node answers them. */
+  private isOnlyLiveAttempt(attempt: Attempt, inFlight: Attempt[]): boolean {
+    const isLive = ({ site, nodeIndex }: Attempt): boolean => this.prober.isLive(site.urls[nodeIndex]);
+    return isLive(attempt) && !inFlight.some(isLive);
   }
 
   /** Returns when the latest probes started. */

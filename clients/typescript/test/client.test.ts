@@ -145,6 +145,14 @@ void test("a new client finds the only URL that is not silent", async (context) 
     response = await unhedged.dispatchCall({ send, timeoutMs: 2000, isReadOnly: true, isIdempotent: false }).catch(() => {});
   }
   assert.ok(response);
+  // Failover needs no retry token. In the second list, the third attempt would select the live URL without probes.
+  for (const south of [sites.south, [urls[0], config.sites.south[0], urls[1]]]) {
+    const north = south === sites.south ? sites.north : urls.slice(24);
+    const dispatcher = new Dispatcher({ ...config, sites: { south, north }, home_site: "south" });
+    Object.assign(dispatcher, { retryTokens: 0 });
+    context.after(() => dispatcher.close());
+    await dispatcher.dispatchCall({ send, timeoutMs: 30_000, isReadOnly: true, isIdempotent: true });
+  }
 });
 
 void test("calls leave a node that says it is slow", async () => {
