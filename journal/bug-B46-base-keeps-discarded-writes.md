@@ -22,5 +22,6 @@ Model-written.
 | Rejected | Refusing a base record whose write no segment has: a valid write may be in a segment that has expired, so intact backups would be refused, and a discarded delete leaves no record. Refusing all bases of 0.2.0: released data must open. |
 | Test | `BackupFollowerTest.OnlyABaseOfAnEarlierReleaseIsReplacedBeforeItsInterval`. |
 | Cost | One more base after the upgrade. An unfinished base of 0.2.0 starts again. |
-| Remains | The moments before the new base is complete restore what the base of 0.2.0 holds. |
-| Expected failure | `RepositoryTest.BaseOfAnEarlierReleaseIsExpectedToRestoreADiscardedWrite`. |
+| Remains | The moments before the new base is complete restore what the base of 0.2.0 holds. So do later ones if the later bases lack chunks. |
+| No complete fix, from reading | A record whose delete was discarded is in neither that base nor a segment, so only a refusal can be right. The only evidence is a change of the epochs in the segments' tokens, which a failover causes too, so intact backups would be refused. Preferring an earlier base does not help the first one. Refusing the fallback after a lost chunk would make the newest moments unrestorable, although nearly every base of 0.2.0 is correct. |
+| Expected failure | `RepositoryTest.BaseOfAnEarlierReleaseIsExpectedToRestoreADiscardedWrite` and `LostChunkOfACheckedBaseIsExpectedToRestoreADiscardedWrite`. |

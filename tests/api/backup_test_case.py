@@ -47,6 +47,20 @@ class BackupTestCase(LabTestCase):
         process.kill()
         process.wait()
 
+    def write_three_bases(self, name: str) -> list[int]:
+        """Backs up north/`name`/ to the location `name`. Returns the first segments of its bases."""
+        follower = self.start_follower(f"{name} north/{name}/ --name {name} --base-interval-days 0")
+        location = self.directory / name
+
+        def has_third_base() -> bool:
+            counts = [len(list(base.glob("*[0-9]"))) for base in sorted(location.glob("base-*"))]
+            return len(counts) >= 3 and counts[2] == counts[0]
+
+        # The catalog has a base as unfinished until the next segment.
+        wait_until(has_third_base, "the third base has all its chunks")
+        self.stop_follower(follower)
+        return sorted(int(path.name.removeprefix("base-")) for path in location.glob("base-*"))
+
     def start_other_cluster(self, name: str = "other") -> Path:
         """Returns the path of its client configuration."""
         directory = self.directory / name

@@ -363,6 +363,21 @@ TEST_F(RepositoryTest, BaseOfAnEarlierReleaseIsExpectedToRestoreADiscardedWrite)
   GTEST_SKIP() << "expected failure: the restore has a write that the feed's history lacks";
 }
 
+// Known issue B46, at a moment after a checked base.
+TEST_F(RepositoryTest, LostChunkOfACheckedBaseIsExpectedToRestoreADiscardedWrite) {
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1, make_chunk({"north/discarded"})) && add_base(repository, 4));
+  wire::RepositoryCatalog catalog = repository.get_catalog();
+  catalog.mutable_bases(1)->set_is_history_checked(true);
+  ASSERT_TRUE(repository.write_catalog(catalog));
+  add_segments(repository, 0, 6);
+  ASSERT_EQ(read_keys(repository), std::vector<std::string>{});
+  ASSERT_TRUE(repository.remove_chunk(catalog.bases(1), 0, 0));
+  ASSERT_EQ(read_keys(repository), std::vector<std::string>{"north/discarded"})
+      << "the bug is fixed: require an error";
+  GTEST_SKIP() << "expected failure: the restore has a write that the feed's history lacks";
+}
+
 TEST_F(RepositoryTest, QuarantineAcceptsAnExistingCopyOnlyIfItIsEqual) {
   const Repository repository = create_repository();
   const auto quarantine_truncated_segment = [&] {
