@@ -265,7 +265,15 @@ TEST_F(StoreFaultTest, TryReadAnswersOnlyFromMemory) {
   set_faults({.is_hung = true});
   ASSERT_TRUE(get_store().try_read({1, 0}, "small", value));
   EXPECT_EQ(value, "value");
-  ASSERT_TRUE(get_store().try_read({1, 1}, "small", value));
+  // An absent cell is looked up in RocksDB, which try_read() avoids while a background job may hold its
+  // mutex. Such a job can finish only between two attempts.
+  wait_until([&] {
+    set_faults({.is_hung = true});
+    value = "unset";
+    if (get_store().try_read({1, 1}, "small", value)) return true;
+    set_faults({});
+    return false;
+  });
   EXPECT_EQ(value, std::nullopt);
   EXPECT_FALSE(get_store().try_read({1, 0}, "large", value));
   set_faults({});
