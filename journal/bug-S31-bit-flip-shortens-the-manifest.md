@@ -1,6 +1,6 @@
 # S31: a bit flip in one read of RocksDB's MANIFEST discarded flushed cells
 
-Model-written. Found by a model that fixed S30, by reading and with a unit test. It was not reproduced on real processes.
+Model-written. Found by a model that fixed S30, by reading and with a unit test. A model that tested the core showed it independently on real processes, with a preloaded `pread` that flips one bit. After the fix, its script loses nothing in three attempts.
 
 **How it showed.** `open_cells` succeeded without the last flush, so the disk would have kept its UUID after a loss of durable cells.
 
