@@ -20,8 +20,8 @@ inline void refuse_missing_values(CLI::App& app, std::span<char*> arguments) {
     const CLI::App* command = &app;
     while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
     const auto find_option = [&](const std::string& argument) {
-      return argument.starts_with("--") ? command->get_option_no_throw(argument.substr(0, argument.find('=')))
-                                        : nullptr;
+      return argument.starts_with('-') ? command->get_option_no_throw(argument.substr(0, argument.find('=')))
+                                       : nullptr;
     };
     for (size_t index = 1; index + 1 < arguments.size(); ++index) {
       const std::string argument = arguments[index];

@@ -185,6 +185,7 @@ class CommandTest(MaintenanceTestCase):
             ("put north/cli/missing-value other --transaction-id --if-version=0", "missing before --if-version=0"),
             ("backup restore absent --existing=replace --start= --dry-run", "--start: the value is empty"),
             ("backup restore absent --existing=replace --start --dry-run", "missing before --dry-run"),
+            ("put north/cli/missing-value other --transaction-id -h", "missing before -h"),
             ("scan --start= north/", "--start: the value is empty"),
         ):
             with self.subTest(line):
