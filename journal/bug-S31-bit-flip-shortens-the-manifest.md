@@ -7,8 +7,11 @@ Model-written. Found by a model that fixed S30, by reading and with a unit test.
 **Cause.** The cells are checked through a read-only open, and then opened again for writing. In the MANIFEST's last block, RocksDB takes a wrong record length for a torn write.
 If only the second open read such a length, it ignored the remaining records, and wrote a new MANIFEST without their tables.
 
-**Fix.** The last block of a MANIFEST is read twice, with an eviction from the page cache in between. If the reads differ, the open fails before it changes anything.
+**Fix.** Each block of a MANIFEST is read twice, with an eviction from the page cache in between. If the reads differ, the open fails before it changes anything.
 
-**Test.** `BitFlipInTheLengthOfTheLastRecordLosesNoFlush` fails without the fix.
+**Failed attempt.** The first fix covered only the last block. A model that tested it flipped a record's type in an earlier block to that of a recycled log,
+where RocksDB also stops silently. That deleted 328 MB of tables.
 
-**Cost.** One more read of at most 32 KiB for each open.
+**Tests.** `BitFlipInTheLengthOfTheLastRecordLosesNoFlush` and `BitFlipInTheTypeOfAnEarlierRecordLosesNoFlush` fail without their fixes.
+
+**Cost.** Each open reads the MANIFEST, of at most about 16 MiB, twice.

@@ -73,8 +73,8 @@ class SequentialFile : public rocksdb::FSSequentialFile {
   uint64_t offset_ = 0;
 };
 
-// In the last block of a MANIFEST, RocksDB takes a wrong record length for a torn write. It then ignores the
-// remaining records, and deletes their tables. Two reads of that block must therefore agree.
+// RocksDB takes a wrong record length or type for the end of a MANIFEST, before it checks the checksum. It
+// then ignores the remaining records, and deletes their tables. Two reads of each block must therefore agree.
 class ManifestFile final : public SequentialFile {
  public:
   using SequentialFile::SequentialFile;
@@ -83,7 +83,7 @@ class ManifestFile final : public SequentialFile {
                 IODebugContext* context) override {
     const uint64_t offset = get_offset();
     IOStatus status = SequentialFile::Read(size, options, result, scratch, context);
-    if (!status.ok() || result->empty() || get_offset() < get_file().get_size()) return status;
+    if (!status.ok() || result->empty()) return status;
     get_file().evict_pages(offset, 0);
     std::string buffer(result->size(), '\0');
     Slice repeated;

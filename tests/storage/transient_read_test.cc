@@ -17,6 +17,7 @@ namespace {
 std::atomic<int64_t> remaining_read_count = -1;
 // Of that bit's byte in the read. The middle byte is used if the read is shorter.
 std::atomic<ssize_t> flipped_offset = SSIZE_MAX;
+std::atomic<char> flipped_mask = 0x40;
 
 }  // namespace
 
@@ -26,7 +27,7 @@ extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset
   static const auto read_file = reinterpret_cast<decltype(&pread)>(dlsym(RTLD_NEXT, "pread"));
   const ssize_t count = read_file(descriptor, buffer, size, offset);
   if (count > 0 && remaining_read_count-- == 0)
-    static_cast<char*>(buffer)[flipped_offset < count ? flipped_offset.load() : count / 2] ^= 0x40;
+    static_cast<char*>(buffer)[flipped_offset < count ? flipped_offset.load() : count / 2] ^= flipped_mask;
   return count;
 }
 
@@ -63,6 +64,7 @@ class TransientReadTest : public testing::TestWithParam<bool> {
   void TearDown() override {
     remaining_read_count = -1;
     flipped_offset = SSIZE_MAX;
+    flipped_mask = 0x40;
   }
 
   static CellMap create_cells(VolumeId volume) {
@@ -121,34 +123,57 @@ TEST_P(TransientReadTest, BitFlipInAnyOneReadLeavesNoIntactVolumeInTheQuarantine
 class TransientManifestReadTest : public TransientReadTest {
  protected:
   void SetUp() override {}
+
+  // Flushes until the MANIFEST has `min_manifest_size` bytes. Then flips a bit in each read in turn, at
+  // `header_offset` in the record of the first flush.
+  void expect_flushes_survive_bit_flips(ssize_t header_offset, uint64_t min_manifest_size) {
+    const TemporaryDirectory original;
+    CellChecks checks;
+    {
+      Disk disk(original.get_path(), DiskMode::kModelledSsd, false);
+      CellDatabase database(disk, original.get_path() / "cells", options_);
+      ASSERT_TRUE(database.open(CellOpenMode::kCreate));
+      flipped_offset = static_cast<ssize_t>(database.find_manifest().value().size) + header_offset;
+      CellMutation batch = StoreBatch{
+          .space = {1, 0}, .cells = std::make_shared<CellMap>(create_cells(1)), .header = "header"};
+      do {
+        ASSERT_TRUE(database.write({&batch, 1}));
+        checks.min_sequence = database.flush().value();
+        batch = StoreBatch{.space = {1, 0}, .header = "header"};
+      } while (database.find_manifest().value().size < min_manifest_size);
+    }
+    int read_index = 0;
+    for (bool is_flipped = true; is_flipped; ++read_index) {
+      SCOPED_TRACE(fmt::format("read_index {}", read_index));
+      const TemporaryDirectory directory;
+      fs::copy(original.get_path(), directory.get_path(), fs::copy_options::recursive);
+      Disk disk(directory.get_path(), DiskMode::kModelledSsd, false);
+      CellDatabase database(disk, directory.get_path() / "cells", options_);
+
+      remaining_read_count = read_index;
+      const bool is_open = open_cells(database, CellOpenMode::kExisting, checks).has_value();
+      is_flipped = remaining_read_count.exchange(-1) < 0;
+      if (!is_open) ASSERT_TRUE(open_cells(database, CellOpenMode::kExisting, checks));
+      EXPECT_EQ(database.get_sequence(), checks.min_sequence);
+      database.close();
+      EXPECT_THAT(list_intact_volumes(disk), testing::ElementsAre(1));
+    }
+    EXPECT_GT(read_index, 4);
+  }
 };
 
 // RocksDB takes a record that ends beyond the MANIFEST for a torn write.
 TEST_F(TransientManifestReadTest, BitFlipInTheLengthOfTheLastRecordLosesNoFlush) {
   constexpr ssize_t kHighLengthByteOffset = 5;
-  int read_index = 0;
-  for (bool is_flipped = true; is_flipped; ++read_index) {
-    SCOPED_TRACE(fmt::format("read_index {}", read_index));
-    const TemporaryDirectory directory;
-    Disk disk(directory.get_path(), DiskMode::kModelledSsd, false);
-    CellDatabase database(disk, directory.get_path() / "cells", options_);
-    ASSERT_TRUE(database.open(CellOpenMode::kCreate));
-    flipped_offset = static_cast<ssize_t>(database.find_manifest().value().size) + kHighLengthByteOffset;
-    const CellMutation batch =
-        StoreBatch{.space = {1, 0}, .cells = std::make_shared<CellMap>(create_cells(1)), .header = "header"};
-    ASSERT_TRUE(database.write({&batch, 1}));
-    const CellChecks checks{.min_sequence = database.flush().value()};
-    database.close();
+  expect_flushes_survive_bit_flips(kHighLengthByteOffset, 0);
+}
 
-    remaining_read_count = read_index;
-    const bool is_open = open_cells(database, CellOpenMode::kExisting, checks).has_value();
-    is_flipped = remaining_read_count.exchange(-1) < 0;
-    if (!is_open) ASSERT_TRUE(open_cells(database, CellOpenMode::kExisting, checks));
-    EXPECT_EQ(database.get_sequence(), checks.min_sequence);
-    database.close();
-    EXPECT_THAT(list_intact_volumes(disk), testing::ElementsAre(1));
-  }
-  EXPECT_GT(read_index, 4);
+// RocksDB stops at a record whose type belongs to a recycled log.
+TEST_F(TransientManifestReadTest, BitFlipInTheTypeOfAnEarlierRecordLosesNoFlush) {
+  constexpr ssize_t kTypeByteOffset = 6;
+  constexpr uint64_t kBlockSize = 32'768;
+  flipped_mask = 0x04;
+  expect_flushes_survive_bit_flips(kTypeByteOffset, kBlockSize + 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(IsResumed, TransientReadTest, testing::Bool());
