@@ -10,6 +10,9 @@ Model-written. Found by a model that tested recovery.
 **Fix.** While a record volume has no working in-sync member, `replace` and `remove` refuse a disk that has a former copy of it, or that has not reported its copies. `declare-lost` lists a retained copy that it fences.
 The map records each former copy with a revision (`former_copies`, which replaces `unlisted_copy_disks`), so the wait continues while the disk is emptied or rolled back.
 
+**Failed attempt.** The first fix forgot the recorded copy when a rolled-back disk reported an older one. A model that tested it got 10 of 100 records from `accept-loss`.
+The recorded copy now takes precedence (`AcceptLossWaitsForARetainedCopyOnARolledBackDisk`, seen failing), and that script restores all 100.
+
 **Limits.** The guard, like that for listed copies, does not know a failure that the controller has yet to detect. `declare-lost` cannot list the copy of a disk that has not returned since the members failed.
 
 **Cost.** While such a volume waits, a dead disk must be declared lost before it is replaced or removed. An emptied or repaired disk that had a full stale copy needs `declare-lost` before `accept-loss`.

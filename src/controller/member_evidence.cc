@@ -51,20 +51,22 @@ std::vector<wire::FormerCopy> list_former_copies(const ClusterMap& map, const Cl
   std::vector<wire::FormerCopy> copies;
   for (const auto& [id, disk] : map.get_disks()) {
     if (is_fenced(disk, disk.uuid())) continue;
+    const auto recorded = std::ranges::find(volume.former_copies(), id, &wire::FormerCopy::disk);
+    const DataLocation location = recorded == volume.former_copies().end()
+                                      ? DataLocation::kLost
+                                      : locate_data(disk, recorded->revision());
     const bool is_stale = std::ranges::count(volume.stale(), id, &wire::StaleCopy::disk) > 0;
-    if ((is_stale && get_last_full_epoch(disk, volume) != 0) ||
-        find_unlisted_copy(view, disk, volume) != nullptr) {
+    const bool has_copy = (is_stale && get_last_full_epoch(disk, volume) != 0) ||
+                          find_unlisted_copy(view, disk, volume) != nullptr;
+    // A rolled-back disk may have a copy, but an older one than the recorded copy.
+    if (has_copy && location != DataLocation::kAbsent) {
       wire::FormerCopy& copy = copies.emplace_back();
       copy.set_disk(id);
       copy.set_revision(disk.trusted_since_revision());
-      continue;
-    }
-    const auto recorded = std::ranges::find(volume.former_copies(), id, &wire::FormerCopy::disk);
-    if (recorded == volume.former_copies().end()) continue;
-    const DataLocation location = locate_data(disk, recorded->revision());
-    if (location == DataLocation::kAbsent ||
-        (location == DataLocation::kPresent && !has_reported_copies(view, disk, volume)))
+    } else if (location == DataLocation::kAbsent ||
+               (location == DataLocation::kPresent && !has_reported_copies(view, disk, volume))) {
       copies.push_back(*recorded);
+    }
   }
   return copies;
 }

@@ -24,6 +24,7 @@ class FormerMemberTest : public ScenarioTest, public testing::WithParamInterface
     ASSERT_TRUE(put_text("old"));
     run_for(3s);
     former_member_ = get_south_member();
+    early_image_ = get_cluster().get_disk(former_member_).get_image();
     start_outage();
     ASSERT_TRUE(get_scenario().get_world().run_until(
         [&] { return !get_copy_disks(get_volume()).contains(former_member_); }, kRecoveryTimeout));
@@ -111,6 +112,8 @@ class FormerMemberTest : public ScenarioTest, public testing::WithParamInterface
   DiskId former_member_ = 0;
   std::set<DiskId> failed_disks_;
   FaultId partition_{};
+  // Of the former member, before its outage.
+  DiskImage early_image_;
 };
 
 TEST_P(FormerMemberTest, SalvageUsesUnlistedCopy) {
@@ -201,6 +204,21 @@ TEST_P(FormerMemberTest, AcceptLossWaitsForARetainedCopyBehindAnEmptyMountPoint)
   EXPECT_THAT(response.error().message, testing::HasSubstr(get_former_name() + " may return"));
   expect_refusal(replace_former_disk());
   swap_image(former_member_, std::move(image));
+  ASSERT_TRUE(accept_loss());
+  EXPECT_EQ(read_value().text(), "old");
+  for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).wipe();
+}
+
+TEST_P(FormerMemberTest, AcceptLossWaitsForARetainedCopyOnARolledBackDisk) {
+  declare_members_lost();
+  // The map then records a write counter and an incarnation that `early_image_` lacks.
+  swap_image(former_member_, get_cluster().get_disk(former_member_).get_image());
+  swap_image(former_member_, early_image_);
+  const Result<v1::ChangeResponse> response = accept_loss();
+  ASSERT_FALSE(response) << response->evidence(0);
+  EXPECT_THAT(response.error().message, testing::HasSubstr(get_former_name() + " may return"));
+  ASSERT_TRUE(declare_disk_lost(former_member_));
+  run_for(10s);
   ASSERT_TRUE(accept_loss());
   EXPECT_EQ(read_value().text(), "old");
   for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).wipe();
