@@ -6,6 +6,7 @@ import http.client
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import ssl
@@ -18,7 +19,7 @@ import traceback
 import uuid
 from pathlib import Path
 
-BINARY_DIRECTORY = Path("build/release/bin").absolute()
+BINARY_DIRECTORY = Path(__file__).resolve().parents[3] / "build/release/bin"
 
 
 class SetupError(Exception):
@@ -49,6 +50,10 @@ class Lab:
             self.__exit__()
             raise
         self.config = json.loads((self.directory / "client.json").read_text())
+        if not (self.directory / "disks").exists():
+            # Modelled disks are in /dev/shm.
+            path = re.search(r'"(/.*/disks)/', (self.directory / "topology.toml").read_text())[1]
+            (self.directory / "disks").symlink_to(path)
         self.tls_context = ssl.create_default_context(cafile=self.config["ca_file"])
         self.urls = self.config["sites"]["north"] + self.config["sites"]["south"]
         return self
