@@ -8,4 +8,13 @@ Its disks reached 95%, and both sites refused about 30% of the puts for 48 s, in
 **Cause.** A stale copy is replaced by a snapshot beside it. The reclaimer freed the replaced generation only when no earlier read pin existed on the whole disk,
 and a paged scan keeps its pin for 60 s after its last page (S28). Live writes then took the remaining space.
 
-**Expected failure.** `storage/returning_site_fills_disks`.
+**Fix.** A snapshot names the generation that it reads, and pins only that generation's value files. A scan of another generation through it fails a check.
+The reclaimer keeps a ticket for each generation, and goes on searching the others. Single reads still pin the whole disk while they run.
+
+**Tests.** `SnapshotKeepsOnlyTheValuesOfItsGeneration` fails without the fix. It and two other cases of `ReclaimerPinTest` fail if the reclaimer ignores pins.
+`storage/returning_site_fills_disks` passes in 3 of 3 runs, with North healthy within 12 s, and so does its control.
+
+**Cost.** While a scan is open, the reclaimer searches and flushes as often as without one.
+
+**Remains.** Records under 8 KiB are in tables, and a RocksDB snapshot keeps those of the whole disk (S28). With values of 7,000 bytes, the same scenario left one disk at 88% instead of 43%.
+No put was refused in that one run, but fuller disks would refuse them.

@@ -203,7 +203,8 @@ void SimulatedStore::flush(Task on_durable) {
   add_cell_operation({.is_flush = true, .done = std::move(on_durable)});
 }
 
-void SimulatedStore::create_snapshot(std::function<void(std::shared_ptr<const StoreSnapshot>)> done) {
+void SimulatedStore::create_snapshot(CellSpace /*space*/,
+                                     std::function<void(std::shared_ptr<const StoreSnapshot>)> done) {
   add_cell_operation(
       {.done = [this, done = std::move(done)] { done(std::make_shared<CellTable>(visible_cells_)); }});
 }

@@ -29,7 +29,8 @@ class SimulatedStore final : public DiskStore {
   void write(StoreBatch batch, Task on_visible) override;
   void set_expiry_timestamp(Timestamp timestamp) override { disk_.expiry_timestamp_ = timestamp; }
   void flush(Task on_durable) override;
-  void create_snapshot(std::function<void(std::shared_ptr<const StoreSnapshot>)> done) override;
+  void create_snapshot(CellSpace space,
+                       std::function<void(std::shared_ptr<const StoreSnapshot>)> done) override;
   bool try_read(CellSpace space, std::string_view key, CellValue& value) override;
   void read(CellSpace space, std::string key, WorkClass work_class,
             std::function<void(CellValue)> done) override;

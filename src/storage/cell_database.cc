@@ -272,10 +272,11 @@ uint64_t CellDatabase::get_sequence() const { return database_->GetLatestSequenc
 
 double CellDatabase::get_compaction_debt() const { return compaction_monitor_->get_debt(); }
 
-const rocksdb::Snapshot* CellDatabase::create_snapshot() {
-  auto pin = std::make_unique<ReadPins::Pin>(read_pins_);
+const rocksdb::Snapshot* CellDatabase::create_snapshot(const std::set<CellSpace>& spaces) {
+  std::list<ReadPins::Pin> pins;
+  for (const CellSpace space : spaces) pins.emplace_back(read_pins_, space);
   const std::lock_guard lock(snapshot_mutex_);
-  return snapshots_.emplace(database_->GetSnapshot(), std::move(pin)).first->first;
+  return snapshots_.emplace(database_->GetSnapshot(), std::move(pins)).first->first;
 }
 
 void CellDatabase::release_snapshot(const rocksdb::Snapshot* snapshot) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <list>
 #include <map>
 #include <mutex>
 #include <span>
@@ -135,7 +136,8 @@ class CellDatabase {
   void set_expiry_timestamp(uint64_t expiry_timestamp) { expiry_timestamp_ = expiry_timestamp; }
   [[nodiscard]] uint64_t get_expiry_timestamp() const { return expiry_timestamp_; }
 
-  const rocksdb::Snapshot* create_snapshot();
+  // Only `spaces` may be scanned through the snapshot.
+  const rocksdb::Snapshot* create_snapshot(const std::set<CellSpace>& spaces);
   void release_snapshot(const rocksdb::Snapshot* snapshot);
 
   // These return false if the answer is not in memory, or on any error.
@@ -276,7 +278,7 @@ class CellDatabase {
   uint64_t buffered_bytes_ = 0;
 
   std::mutex snapshot_mutex_;
-  std::map<const rocksdb::Snapshot*, std::unique_ptr<ReadPins::Pin>> snapshots_;
+  std::map<const rocksdb::Snapshot*, std::list<ReadPins::Pin>> snapshots_;
 };
 
 }  // namespace twinstore

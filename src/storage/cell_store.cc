@@ -18,8 +18,12 @@ constexpr Duration kBackpressureStep = 150ms;
 
 class CellSnapshot final : public StoreSnapshot {
  public:
-  CellSnapshot(const std::shared_ptr<CellDatabase>& database, WorkQueue release_queue)
-      : database_(database), release_queue_(std::move(release_queue)), handle_(database->create_snapshot()) {}
+  CellSnapshot(const std::shared_ptr<CellDatabase>& database, WorkQueue release_queue,
+               std::set<CellSpace> spaces)
+      : database_(database),
+        release_queue_(std::move(release_queue)),
+        spaces_(std::move(spaces)),
+        handle_(database->create_snapshot(spaces_)) {}
   CellSnapshot(const CellSnapshot&) = delete;
   CellSnapshot& operator=(const CellSnapshot&) = delete;
 
@@ -31,14 +35,17 @@ class CellSnapshot final : public StoreSnapshot {
     });
   }
 
-  [[nodiscard]] const rocksdb::Snapshot* get_handle(const std::shared_ptr<CellDatabase>& database) const {
+  [[nodiscard]] const rocksdb::Snapshot* get_handle(const std::shared_ptr<CellDatabase>& database,
+                                                    CellSpace space) const {
     TWINSTORE_CHECK(database_.lock() == database);
+    TWINSTORE_CHECK(spaces_.contains(space));
     return handle_;
   }
 
  private:
   std::weak_ptr<CellDatabase> database_;
   WorkQueue release_queue_;
+  std::set<CellSpace> spaces_;
   const rocksdb::Snapshot* handle_;
 };
 
@@ -81,11 +88,12 @@ void CellStore::remove_volume(VolumeId volume) {
   get_open_group().mutations.emplace_back(VolumeRemoval{volume});
 }
 
-void CellStore::create_snapshot(std::function<void(SnapshotHandle)> done) {
+void CellStore::create_snapshot(CellSpace space, std::function<void(SnapshotHandle)> done) {
   // Requests with no write between them share one snapshot.
   const bool is_shared = groups_.size() > (is_writing_ ? 1 : 0) && groups_.back().snapshot;
   WriteGroup& group = is_shared ? groups_.back() : get_open_group();
   if (!is_shared) group.snapshot = std::make_shared<SnapshotHandle>();
+  group.snapshot_spaces.insert(space);
   group.callbacks.emplace_back([snapshot = group.snapshot, done = std::move(done)] { done(*snapshot); });
 }
 
@@ -105,11 +113,11 @@ void CellStore::start_write() {
   const auto mutations = std::make_shared<const std::vector<CellMutation>>(std::move(group.mutations));
   executor_.execute(
       write_queue_, WorkClass::kCounter,
-      [database = database_, mutations,
+      [database = database_, mutations, spaces = std::move(group.snapshot_spaces),
        release_queue =
            group.snapshot ? std::optional(write_queue_) : std::nullopt]() -> Result<SnapshotHandle> {
         if (!mutations->empty()) TWINSTORE_TRY_IO(database->write(*mutations));
-        return release_queue ? std::make_shared<CellSnapshot>(database, *release_queue) : nullptr;
+        return release_queue ? std::make_shared<CellSnapshot>(database, *release_queue, spaces) : nullptr;
       },
       [this, mutations](SnapshotHandle snapshot) {
         WriteGroup finished = std::move(groups_.front());
@@ -176,7 +184,8 @@ void CellStore::read_head(CellSpace space, std::string key, WorkClass work_class
 
 void CellStore::scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done) {
   const rocksdb::Snapshot* handle =
-      scan.snapshot ? dynamic_cast<const CellSnapshot&>(*scan.snapshot).get_handle(database_) : nullptr;
+      scan.snapshot ? dynamic_cast<const CellSnapshot&>(*scan.snapshot).get_handle(database_, scan.space)
+                    : nullptr;
   const VolumeId volume = scan.space.volume;
   std::function<void(CellPage)> on_page = [cancellation = scan.cancellation,
                                            done = std::move(done)](CellPage page) {

@@ -25,7 +25,7 @@ class CellStore {
   void write(StoreBatch batch, Task on_visible);
   void remove_volume(VolumeId volume);
   void flush(Task on_durable);
-  void create_snapshot(std::function<void(std::shared_ptr<const StoreSnapshot>)> done);
+  void create_snapshot(CellSpace space, std::function<void(std::shared_ptr<const StoreSnapshot>)> done);
   void read(CellSpace space, std::string key, WorkClass work_class, std::function<void(CellValue)> done);
   void read_head(CellSpace space, std::string key, WorkClass work_class,
                  std::function<void(std::optional<CellHead>)> done);
@@ -61,6 +61,7 @@ class CellStore {
     std::vector<Task> callbacks;
     // Receives the snapshot before the callbacks run.
     std::shared_ptr<SnapshotHandle> snapshot;
+    std::set<CellSpace> snapshot_spaces;
   };
 
   WriteGroup& get_open_group();

@@ -96,8 +96,9 @@ class DirectoryStore final : public DiskStore {
   void flush(Task on_durable) override {
     if (is_running()) cells_.flush(std::move(on_durable));
   }
-  void create_snapshot(std::function<void(std::shared_ptr<const StoreSnapshot>)> done) override {
-    if (is_running()) cells_.create_snapshot(std::move(done));
+  void create_snapshot(CellSpace space,
+                       std::function<void(std::shared_ptr<const StoreSnapshot>)> done) override {
+    if (is_running()) cells_.create_snapshot(space, std::move(done));
   }
 
   bool try_read(CellSpace space, std::string_view key, CellValue& value) override {

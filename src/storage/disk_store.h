@@ -220,8 +220,10 @@ class DiskStore {
   virtual void set_expiry_timestamp(Timestamp timestamp) = 0;
   // Makes all earlier writes durable.
   virtual void flush(Task on_durable) = 0;
-  // Captures the state after all earlier writes and before all later ones.
-  virtual void create_snapshot(std::function<void(std::shared_ptr<const StoreSnapshot>)> done) = 0;
+  // Captures `space` after all earlier writes and before all later ones. No other space may be scanned
+  // through the snapshot.
+  virtual void create_snapshot(CellSpace space,
+                               std::function<void(std::shared_ptr<const StoreSnapshot>)> done) = 0;
 
   // Returns false, leaving `value` unspecified, if the answer needs I/O.
   virtual bool try_read(CellSpace space, std::string_view key, CellValue& value) = 0;

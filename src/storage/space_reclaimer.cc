@@ -52,24 +52,34 @@ uint64_t SpaceReclaimer::Garbage::sum_table_bytes() const {
 
 Result<Duration> SpaceReclaimer::reclaim_space(uint64_t used_bytes) {
   TWINSTORE_TRY_IO(free_expired_cells());
+  TWINSTORE_TRY_IO(free_unpinned_garbage());
   const auto start_time = SteadyClock::now();
   TWINSTORE_TRY_IO(database_.delete_obsolete_tables());
-  Duration search_time = SteadyClock::now() - start_time;
-  if (!ticket_) {
-    for (const CellSpace changed : database_.get_values().list_changed_spaces())
-      TWINSTORE_TRY_IO(find_value_garbage(changed));
+  for (const CellSpace changed : database_.get_values().list_changed_spaces()) {
+    if (!pinned_values_.contains(changed)) TWINSTORE_TRY_IO(find_value_garbage(changed));
+  }
+  uint64_t garbage_bytes = garbage_.sum_value_bytes();
+  if (!table_ticket_) {
     for (const auto& [prefix, count] : database_.list_deletion_counts())
       TWINSTORE_TRY_IO(find_table_garbage(prefix, count));
-    search_time = SteadyClock::now() - start_time;
-
-    const uint64_t garbage_bytes = garbage_.sum_value_bytes() + garbage_.sum_table_bytes();
-    if (garbage_bytes <= used_bytes / kUsedBytesPerGarbageByte) return search_time;
-    const ReadPins::Ticket ticket = database_.get_read_pins().get_next_ticket();
-    TWINSTORE_TRY_IO(database_.flush());
-    ticket_ = ticket;
+    garbage_bytes += garbage_.sum_table_bytes();
   }
-  if (!database_.get_read_pins().has_pin_before(*ticket_)) TWINSTORE_TRY_IO(free_garbage());
+  const Duration search_time = SteadyClock::now() - start_time;
+
+  if (garbage_bytes <= used_bytes / kUsedBytesPerGarbageByte) return search_time;
+  TWINSTORE_TRY_IO(flush_deletions());
+  TWINSTORE_TRY_IO(free_unpinned_garbage());
   return search_time;
+}
+
+Result<> SpaceReclaimer::flush_deletions() {
+  const ReadPins::Ticket ticket = database_.get_read_pins().get_next_ticket();
+  TWINSTORE_TRY_IO(database_.flush());
+  for (auto& [space, files] : std::exchange(garbage_.values, {})) {
+    if (!files.empty()) pinned_values_[space] = {ticket, std::move(files)};
+  }
+  if (!table_ticket_) table_ticket_ = ticket;
+  return {};
 }
 
 Result<> SpaceReclaimer::free_expired_cells() {
@@ -132,11 +142,17 @@ Result<> SpaceReclaimer::find_table_garbage(const std::string& prefix, uint64_t 
   return {};
 }
 
-Result<> SpaceReclaimer::free_garbage() {
-  ticket_.reset();
-  for (const auto& [space, files] : std::exchange(garbage_.values, {})) {
-    for (const FileGarbage& file : files) TWINSTORE_TRY_IO(free_value_garbage(space, file));
+Result<> SpaceReclaimer::free_unpinned_garbage() {
+  const ReadPins& pins = database_.get_read_pins();
+  for (auto next = pinned_values_.begin(); next != pinned_values_.end();) {
+    const auto entry = next++;
+    const CellSpace space = entry->first;
+    if (pins.has_pin_before(entry->second.ticket, space)) continue;
+    const PinnedValues values = std::move(pinned_values_.extract(entry).mapped());
+    for (const FileGarbage& file : values.files) TWINSTORE_TRY_IO(free_value_garbage(space, file));
   }
+  if (!table_ticket_ || pins.has_pin_before(*table_ticket_)) return {};
+  table_ticket_.reset();
   for (const auto& [prefix, table] : std::map(garbage_.tables)) {
     if (table.garbage_bytes == 0 && table.live_bytes != 0) continue;
     TWINSTORE_TRY_IO(free_table_garbage(prefix, table));

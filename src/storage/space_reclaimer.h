@@ -24,6 +24,12 @@ class SpaceReclaimer {
     uint64_t garbage_bytes = 0;
   };
 
+  // Its deletions are durable, so only reads before `ticket` can need it.
+  struct PinnedValues {
+    ReadPins::Ticket ticket = 0;
+    std::vector<FileGarbage> files;
+  };
+
   struct TableGarbage {
     // When it was estimated.
     uint64_t deletion_count = 0;
@@ -45,7 +51,9 @@ class SpaceReclaimer {
   Result<> find_table_garbage(const std::string& prefix, uint64_t deletion_count);
   Result<> free_value_garbage(CellSpace space, const FileGarbage& file);
   Result<> free_table_garbage(const std::string& prefix, const TableGarbage& table);
-  Result<> free_garbage();
+  // Makes the deletions behind `garbage_` durable, and gives it a ticket.
+  Result<> flush_deletions();
+  Result<> free_unpinned_garbage();
   // RocksDB alone never compacts a table that no later write overlaps, as with ascending keys.
   Result<> free_expired_cells();
 
@@ -53,8 +61,11 @@ class SpaceReclaimer {
   Garbage garbage_;
   // The expiry timestamp at the last search for expired cells.
   uint64_t searched_expiry_timestamp_ = 0;
-  // Set once the deletions behind `garbage_` are durable. Only earlier reads can then need it.
-  std::optional<ReadPins::Ticket> ticket_;
+  // These spaces are not searched again until their garbage is freed.
+  std::map<CellSpace, PinnedValues> pinned_values_;
+  // Set once the deletions behind `garbage_.tables` are durable. It waits for the earlier pins of all spaces,
+  // because a compaction keeps every cell that any RocksDB snapshot can read.
+  std::optional<ReadPins::Ticket> table_ticket_;
 };
 
 }  // namespace twinstore

@@ -22,7 +22,7 @@ RecordSnapshot::RecordSnapshot(const CellBuffer& cells, std::string_view start_k
   for (const auto& [key, cell] : cells.get_buffered()) {
     if (start_key <= key && key < end_key) changes_.emplace(key, Change{.cell = std::make_optional(cell)});
   }
-  store_.create_snapshot(lifetime_.bind([this](std::shared_ptr<const StoreSnapshot> stored) {
+  store_.create_snapshot(space_, lifetime_.bind([this](std::shared_ptr<const StoreSnapshot> stored) {
     stored_ = std::move(stored);
     for (const Task& read : std::exchange(waiting_reads_, {})) read();
   }));

@@ -135,6 +135,81 @@ TEST_F(CellDatabaseTest, ReclaimerFreesDeletedRecordsBesideManySmallCells) {
   EXPECT_EQ(scan_cells().value().cells.size(), small_cells->size());
 }
 
+class ReclaimerPinTest : public CellDatabaseTest {
+ protected:
+  void write_large_value(CellSpace space) {
+    const auto cells = std::make_shared<CellMap>(CellMap{{make_key(0), generate_bytes(++seed_, 100'000)}});
+    write_mutation(StoreBatch{.space = space, .cells = cells});
+  }
+
+  void drop_generation(CellSpace space) {
+    write_mutation(StoreBatch{.space = {space.volume, 9}, .dropped_generation = space.generation});
+  }
+
+  // Returns the spaces that still have value files.
+  std::set<CellSpace> run_reclaimer() {
+    EXPECT_TRUE(reclaimer_.reclaim_space(0));
+    std::set<CellSpace> spaces;
+    for (const auto& [space, files] : database_.get_values().list_files()) spaces.insert(space);
+    return spaces;
+  }
+
+  SpaceReclaimer reclaimer_{database_};
+};
+
+TEST_F(ReclaimerPinTest, SnapshotKeepsOnlyTheValuesOfItsGeneration) {
+  constexpr CellSpace kOtherGeneration{kSpace.volume, 0};
+  constexpr CellSpace kOtherVolume{2, kSpace.generation};
+  write_cells(0, 10, 100'000);
+  write_large_value(kOtherGeneration);
+  write_large_value(kOtherVolume);
+  const rocksdb::Snapshot* snapshot = database_.create_snapshot({kSpace});
+  drop_generation(kSpace);
+  drop_generation(kOtherGeneration);
+  EXPECT_EQ(run_reclaimer(), (std::set{kSpace, kOtherVolume}));
+  // The pinned garbage does not stop the search for later garbage.
+  drop_generation(kOtherVolume);
+  EXPECT_EQ(run_reclaimer(), std::set{kSpace});
+  expect_cells(expected_, snapshot);
+  database_.release_snapshot(snapshot);
+  EXPECT_TRUE(run_reclaimer().empty());
+}
+
+TEST_F(ReclaimerPinTest, PinWithoutASpaceKeepsAllValues) {
+  write_large_value(kSpace);
+  std::optional<ReadPins::Pin> pin(std::in_place, database_.get_read_pins());
+  drop_generation(kSpace);
+  EXPECT_EQ(run_reclaimer(), std::set{kSpace});
+  pin.reset();
+  EXPECT_TRUE(run_reclaimer().empty());
+}
+
+TEST_F(ReclaimerPinTest, OverlappingSnapshotsKeepTheirOwnValues) {
+  write_cells(0, 10, 100'000);
+  const rocksdb::Snapshot* earlier_snapshot = database_.create_snapshot({kSpace});
+  for (int round = 0; round < 4; ++round) {
+    const auto earlier_cells = expected_;
+    write_cells(0, 10, 100'000);
+    run_reclaimer();
+    const rocksdb::Snapshot* later_snapshot = database_.create_snapshot({kSpace});
+    run_reclaimer();
+    expect_cells(earlier_cells, earlier_snapshot);
+    database_.release_snapshot(std::exchange(earlier_snapshot, later_snapshot));
+  }
+  database_.release_snapshot(earlier_snapshot);
+}
+
+TEST_F(ReclaimerPinTest, TablesAreCompactedAfterASnapshotOfAnotherSpaceEnds) {
+  write_cells(0, 500, 7000);
+  ASSERT_TRUE(database_.flush());
+  const rocksdb::Snapshot* snapshot = database_.create_snapshot({{2, 0}});
+  drop_generation(kSpace);
+  run_reclaimer();
+  database_.release_snapshot(snapshot);
+  run_reclaimer();
+  EXPECT_LT(database_.estimate_volume_bytes(kSpace.volume), 1'000'000);
+}
+
 TEST_F(CellDatabaseTest, ScanReportsDamageAtStartOfTable) {
   write_two_tables_in_one_level();
   damage_first_block_of_second_table();
@@ -284,7 +359,7 @@ TEST_F(CellDatabaseTest, DamagedIndexPartitionFailsScanAndCompaction) {
 TEST_F(CellDatabaseTest, ScanOmitsCellsOfRemovedVolume) {
   write_two_tables_in_one_level();
   const auto earlier_cells = expected_;
-  const rocksdb::Snapshot* earlier_snapshot = database_.create_snapshot();
+  const rocksdb::Snapshot* earlier_snapshot = database_.create_snapshot({kSpace});
   write_cells(20'000, 10, 10);
   remove_volume();
   write_cells(9000, 10, 10);

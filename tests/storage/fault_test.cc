@@ -300,7 +300,7 @@ TEST_F(StoreFaultTest, CompactionDropsOnlyExpiredCells) {
 
 TEST_F(StoreFaultTest, SnapshotMayOutliveStore) {
   using Snapshot = std::shared_ptr<const StoreSnapshot>;
-  auto snapshot = wait_for_value<Snapshot>([this](auto done) { get_store().create_snapshot(done); });
+  auto snapshot = wait_for_value<Snapshot>([this](auto done) { get_store().create_snapshot({1, 0}, done); });
   restart_process();
   snapshot.reset();
   EXPECT_EQ(read_cell({1, 0}, "key"), std::nullopt);

@@ -199,7 +199,7 @@ TEST_F(LargeValueTest, SnapshotKeepsDeletedPhotosUntilItIsReleased) {
   const CellMap cells = create_cells(50, kPhotoBytes);
   write_cells(1, cells);
   auto snapshot = wait_for_value<std::shared_ptr<const StoreSnapshot>>(
-      [this](auto done) { get_store().create_snapshot(done); });
+      [this](auto done) { get_store().create_snapshot({1, 0}, done); });
   const size_t table_count = find_files(get_disk_path("cells"), ".sst").size();
   replace_cells(1, cells, std::nullopt, [](int /*index*/) { return true; });
   // The reclaimer has found the garbage and flushed the deletions.
@@ -207,6 +207,22 @@ TEST_F(LargeValueTest, SnapshotKeepsDeletedPhotosUntilItIsReleased) {
   run_loop_for(10 * options_.reclaim_interval);
   EXPECT_TRUE(scan_cells({.space = {1, 0}, .snapshot = snapshot}) == cells);
   snapshot.reset();
+  wait_until_cells_fit(2 * kPhotoBytes);
+}
+
+TEST_F(LargeValueTest, SharedSnapshotKeepsOnlyThePhotosOfItsVolumes) {
+  const CellMap cells = create_cells(50, kPhotoBytes);
+  for (const VolumeId volume : {1, 2, 3}) write_cells(volume, cells);
+  std::map<VolumeId, std::shared_ptr<const StoreSnapshot>> snapshots;
+  for (const VolumeId volume : {1, 2})
+    get_store().create_snapshot({volume, 0}, [&, volume](auto snapshot) { snapshots[volume] = snapshot; });
+  for (const VolumeId volume : {1, 2, 3})
+    replace_cells(volume, cells, std::nullopt, [](int /*index*/) { return true; });
+  ASSERT_EQ(snapshots.at(1), snapshots.at(2));
+  wait_until_cells_fit(105 * kPhotoBytes);
+  for (const auto& [volume, snapshot] : snapshots)
+    EXPECT_TRUE(scan_cells({.space = {volume, 0}, .snapshot = snapshot}) == cells);
+  snapshots.clear();
   wait_until_cells_fit(2 * kPhotoBytes);
 }
 

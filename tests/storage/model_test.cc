@@ -91,10 +91,7 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
       get_store().remove_volume(volume);
       EXPECT_TRUE(get_store().get_runs(volume).empty());
     } else if (choice < 157) {
-      get_store().create_snapshot([this, expected = cells_.get_latest()](auto snapshot) {
-        snapshot_ = std::move(snapshot);
-        snapshot_cells_ = expected;
-      });
+      create_snapshots();
     } else if (choice < 160) {
       check_live_state();
     } else {
@@ -144,9 +141,23 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
     }
   }
 
+  void create_snapshots() {
+    for (VolumeId volume = 1; volume <= kVolumeCount; ++volume) {
+      for (uint32_t generation = 0; generation < kGenerationCount; ++generation) {
+        const CellSpace space{volume, generation};
+        get_store().create_snapshot(
+            space, [this, space, expected = cells_.get_latest().get_cells(space)](auto snapshot) {
+              snapshots_[space] = std::move(snapshot);
+              snapshot_cells_[space] = expected;
+            });
+      }
+    }
+  }
+
   void check_live_state() {
     wait_for_task([this](Task done) { get_store().append(1, {}, std::move(done)); });
-    wait_for_task([this](Task done) { get_store().create_snapshot([done](const auto&) { done(); }); });
+    wait_for_task(
+        [this](Task done) { get_store().create_snapshot({1, 0}, [done](const auto&) { done(); }); });
     EXPECT_TRUE(is_log_explained(list_stored_entries(), log_.get_latest(), cells_.get_latest(), {}));
     const CellSpace space = draw_space();
     check_payloads(space.volume);
@@ -167,9 +178,9 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
         EXPECT_EQ(head, find_cell_head(expected[key]));
       EXPECT_EQ(read_head(space, key), find_cell_head(expected[key]));
     }
-    if (snapshot_) {
-      EXPECT_TRUE(scan_cells({.space = space, .max_bytes = 100, .snapshot = snapshot_}) ==
-                  snapshot_cells_.get_cells(space));
+    if (snapshots_.contains(space)) {
+      EXPECT_TRUE(scan_cells({.space = space, .max_bytes = 100, .snapshot = snapshots_.at(space)}) ==
+                  snapshot_cells_.at(space));
     }
   }
 
@@ -182,7 +193,7 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
     ASSERT_EQ(get_store().get_health().error, std::nullopt);
     if (draw_below(4) != 0) opener_->discard_unsynced_writes();
     stop_process();
-    snapshot_ = nullptr;
+    snapshots_.clear();
     if (draw_below(3) == 0) {
       // A second power loss interrupts recovery.
       set_faults({});
@@ -248,8 +259,8 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
   ChangeHistory<CellModel> cells_;
   std::map<VolumeId, LogIndex> next_indexes_;
   std::set<VolumeId> removed_volumes_;
-  std::shared_ptr<const StoreSnapshot> snapshot_;
-  CellModel snapshot_cells_;
+  std::map<CellSpace, std::shared_ptr<const StoreSnapshot>> snapshots_;
+  std::map<CellSpace, CellMap> snapshot_cells_;
   uint64_t unique_number_ = 0;
   uint64_t append_count_ = 0;
   uint64_t acknowledged_append_count_ = 0;

@@ -27,6 +27,10 @@ def print_status(lab: Lab) -> None:
     print(time.strftime("%T"), list(lab.get_used_percentages().values()), states, codes, flush=True)
 
 
+def list_failed_disks(lab: Lab) -> list[str]:
+    return [disk["name"] for disk in lab.get_status()["disks"] if disk["state"].endswith("_FAILED")]
+
+
 def upload_until_refused(lab: Lab, is_control: bool) -> list[str]:
     """Returns the acknowledged keys."""
     acknowledged_keys: list[str] = []
@@ -69,8 +73,10 @@ def run_scenario(is_control: bool) -> int:
             except ApiError as error:
                 print(error)
                 print_status(lab)
-        print(f"expected: a third of the records can be read and deleted; actual: {len(pending_keys)} remain")
-        return int(bool(pending_keys))
+        while (failed_disks := list_failed_disks(lab)) and time.monotonic() < deadline:
+            time.sleep(1)
+        print(f"expected: no undeleted record and no failed disk; actual: {len(pending_keys)} and {failed_disks}")
+        return int(bool(pending_keys or failed_disks))
 
 
 run_main(run_scenario)

@@ -1,4 +1,4 @@
-"""O21: after a paged batch scan has ended, deleted records keep their space for 60 s.
+"""S28: after a paged batch scan has ended, large values that are deleted in another volume must return their space.
 
 Run from the project's root. --control omits the scan.
 """
@@ -12,7 +12,7 @@ from lab_support import IS_CONTROL, Lab, run_script
 RECLAMATION_TIMEOUT_S = 30
 
 
-def check_space_return() -> bool:
+def check_space_return(record_count: int = 1000, random_bytes: int = 75000, batch_size: int = 10) -> bool:
     topology = ("--nodes-per-site", 2, "--disk-groups", 2, "--disks-per-node", 1, "--volumes", 4)
     with Lab(*topology, "--disk-mode", "modelled", "--log-retention-mib", 4, "--write-buffer-mib", 8) as lab:
         node = lab.nodes[0]
@@ -21,17 +21,19 @@ def check_space_return() -> bool:
             return sum(int(disk.get("usedBytes", 0)) for disk in lab.get_status(node)["disks"]) >> 20
 
         lab.put_records("accounts", [f"north/account/{index}" for index in range(30)])
-        keys = [f"south/photo/{index}" for index in range(1000)]
-        for index in range(0, len(keys), 10):
-            lab.put_records(f"photos{index}", keys[index : index + 10], base64.b64encode(os.urandom(75000)).decode())
+        keys = [f"south/photo/{index}" for index in range(record_count)]
+        for index in range(0, len(keys), batch_size):
+            text = base64.b64encode(os.urandom(random_bytes)).decode()
+            lab.put_records(f"photos{index}", keys[index : index + batch_size], text)
         time.sleep(3)
         if not IS_CONTROL:
             request = {"prefix": "north/account/", "limit": 10}
             while token := lab.require_reply(node, "Scan", request, "batch").get("nextPageToken"):
                 request["pageToken"] = token
         initial_mib = get_used_mib()
-        mutations = [{"key": key, "delete": {}} for key in keys]
-        lab.require_reply(node, "Commit", {"transactionId": "delete", "mutations": mutations})
+        for index in range(0, len(keys), 1000):
+            mutations = [{"key": key, "delete": {}} for key in keys[index : index + 1000]]
+            lab.require_reply(node, "Commit", {"transactionId": f"delete{index}", "mutations": mutations})
         start_time = time.monotonic()
         while (used_mib := get_used_mib()) > initial_mib / 2 and time.monotonic() - start_time < 80:
             time.sleep(1)
@@ -40,4 +42,5 @@ def check_space_return() -> bool:
         return duration_s > RECLAMATION_TIMEOUT_S
 
 
-run_script(check_space_return)
+if __name__ == "__main__":
+    run_script(check_space_return)
