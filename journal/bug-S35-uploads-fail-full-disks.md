@@ -10,4 +10,9 @@ It also showed with 1,000 MiB, but not in one run with 2,000 MiB.
 An admitted value is written to the commit log, that log's header, the volume's log and a value file. The reserve, 1% of the data, is smaller than one value.
 A segment is trimmed only after its entries are applied and flushed, so each reopening runs out of space before it frees any.
 
+**Failed attempt.** With a reserve of at least 32 MiB, 8% of the disk, two to four disks still stayed failed, and records could not be read and deleted, in 3 of 3 runs.
+From reading, the entries that were already admitted need more space than that.
+
+**Not tried.** A fix needs admission that counts the bytes in flight against each disk's free space. That changes the commit path, and an overestimate would refuse commits on disks with ample space.
+
 **Expected failure.** `storage/uploads_fail_full_disks`.
