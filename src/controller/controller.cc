@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/map_outline.h"
+#include "common/connect_protocol.h"
 #include "controller/admin_changes.h"
 #include "controller/inventory_planner.h"
 #include "controller/loss_changes.h"
@@ -35,6 +36,14 @@ constexpr int kReadPauseFactor = 3;
 constexpr Duration kMaxReadPause = 200ms;
 
 bool is_audit_call(const wire::AdminCall& call) { return call.method() == "AuditTransfer"; }
+
+tl::unexpected<Error> make_commit_error(const Error& error) {
+  if (is_outcome_unknown(error))
+    return make_error(ErrorCode::kUnknown, "the change is not confirmed: {}", error.message);
+  // A resend cannot help an update that exceeds the store's size limit.
+  return make_error(error.code == ErrorCode::kInvalidArgument ? error.code : ErrorCode::kUnavailable,
+                    "the change was not applied: {}", error.message);
+}
 
 // Whether a current report arrived before another node's restart. Both nodes may have crashed together, and a
 // failover to the one that stays down would make every recovery wait for it.
@@ -335,23 +344,24 @@ void Controller::log_evictions(const wire::MapUpdate& update, Time now) const {
   }
 }
 
-void Controller::commit(wire::MapUpdate update, Completion<> done) {
-  writer_.commit(std::move(update),
-                 [this, base = get_map().get_revision(), done = std::move(done)](Result<> result) {
-                   if (!result) {
-                     planned_disks_.clear();
-                     return done(std::move(result));
-                   }
-                   for (const auto& [id, node] : get_map().get_nodes()) {
-                     // A node that does not report gets the update from its peers, or when it reports again.
-                     if (reports_.find_current_record(id, runtime_.now()) != nullptr)
-                       follower_.send_updates(id, base);
-                   }
-                   for (const wire::NodeInfo& controller : get_settings().controllers()) {
-                     if (controller.id() != options_.id) follower_.send_updates(controller.id(), base);
-                   }
-                   done({});
-                 });
+void Controller::commit(wire::MapUpdate update, Completion<> done, bool should_resolve) {
+  writer_.commit(
+      std::move(update),
+      [this, base = get_map().get_revision(), done = std::move(done)](Result<> result) {
+        if (!result) {
+          planned_disks_.clear();
+          return done(std::move(result));
+        }
+        for (const auto& [id, node] : get_map().get_nodes()) {
+          // A node that does not report gets the update from its peers, or when it reports again.
+          if (reports_.find_current_record(id, runtime_.now()) != nullptr) follower_.send_updates(id, base);
+        }
+        for (const wire::NodeInfo& controller : get_settings().controllers()) {
+          if (controller.id() != options_.id) follower_.send_updates(controller.id(), base);
+        }
+        done({});
+      },
+      should_resolve);
 }
 
 void Controller::transfer_leadership_if_due() {
@@ -486,9 +496,11 @@ void Controller::apply_admin_call(const ClusterView& view) {
     }
   }
   if (replies.empty()) return;
-  commit(std::move(update), [replies = std::move(replies)](const Result<>& result) {
+  auto send_replies = [replies = std::move(replies)](const Result<>& result) {
     for (const Completion<>& reply : replies) reply(result);
-  });
+  };
+  // A client resends a change only after a refusal.
+  commit(std::move(update), std::move(send_replies), /*should_resolve=*/true);
 }
 
 Completion<> Controller::plan_admin_call(const ClusterView& view, const PendingAdminCall& pending,
@@ -510,10 +522,7 @@ Completion<> Controller::plan_admin_call(const ClusterView& view, const PendingA
     add_event(update, change->event_code, change->description).set_token_name(pending.call.token_name());
   return [this, pending, response](const Result<>& result) {
     if (result) return send_admin_reply(pending.sender, pending.call, response.SerializeAsString());
-    const bool is_refused = result.error().code == ErrorCode::kAborted;
-    send_admin_reply(pending.sender, pending.call,
-                     make_error(is_refused ? ErrorCode::kUnavailable : ErrorCode::kUnknown,
-                                "the change is not confirmed: {}", result.error().message));
+    send_admin_reply(pending.sender, pending.call, make_commit_error(result.error()));
   };
 }
 

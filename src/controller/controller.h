@@ -81,7 +81,7 @@ class Controller : public PeerHandler {
   // Among the nodes' current reports.
   [[nodiscard]] std::optional<Timestamp> find_lowest_timestamp(Time now) const;
   void log_evictions(const wire::MapUpdate& update, Time now) const;
-  void commit(wire::MapUpdate update, Completion<> done);
+  void commit(wire::MapUpdate update, Completion<> done, bool should_resolve = false);
   void transfer_leadership_if_due();
 
   void handle_admin_call(PeerId sender, wire::AdminCall& call);

@@ -4,12 +4,15 @@
 
 #include <algorithm>
 
+#include "common/connect_protocol.h"
+
 namespace twinstore {
 namespace {
 
 constexpr Duration kLoadInterval = 1s;
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kConfirmationTimeout = 4s;
+constexpr Duration kResolutionTimeout = 10s;
 // With clock drift, this stays below the 3 s that status promises.
 constexpr Duration kMaxStatusMapAge = 2500ms;
 constexpr Revision kCompactionRevisionCount = 128;
@@ -41,6 +44,41 @@ void MapWriter::tick() {
   const Time now = runtime_.now();
   const bool is_due = now + (is_urgent ? kLoadInterval - kRetryInterval : 0ns) >= next_load_time_;
   if ((is_due || !refreshes_.empty()) && !is_loading_ && !is_committing_) load();
+  resolve_commits();
+}
+
+void MapWriter::resolve_commits() {
+  const Time now = runtime_.now();
+  for (InDoubtCommit& commit : std::exchange(in_doubt_commits_, {})) {
+    if (follower_.get_map().get_revision() < commit.revision && now < commit.deadline) {
+      in_doubt_commits_.push_back(std::move(commit));
+    } else {
+      commit.done(find_outcome(commit));
+    }
+  }
+  // A commit in flight decides the revision as well.
+  if (!in_doubt_commits_.empty() && !is_committing_ && !is_fencing_ && now >= next_fence_time_)
+    commit_fence();
+}
+
+Result<> MapWriter::find_outcome(const InDoubtCommit& commit) const {
+  const std::optional<uint64_t> hash =
+      find_revision_hash(follower_.get_map().make_complete_update(), commit.revision);
+  if (hash == commit.hash) return {};
+  return make_error(hash ? ErrorCode::kAborted : ErrorCode::kUnknown, "{}", commit.error_message);
+}
+
+void MapWriter::commit_fence() {
+  is_fencing_ = true;
+  wire::MapUpdate fence;
+  follower_.get_map().stamp_update(fence);
+  store_.commit(fence, lifetime_.bind([this, fence](const Result<>& result) {
+    is_fencing_ = false;
+    next_fence_time_ = runtime_.now() + kRetryInterval;
+    if (result) return follower_.handle_update(0, fence);
+    if (result.error().code == ErrorCode::kAborted)
+      next_load_time_ = std::min(next_load_time_, runtime_.now());
+  }));
 }
 
 void MapWriter::load() {
@@ -104,7 +142,7 @@ void MapWriter::refresh_map(Completion<> done) {
   refreshes_.push_back(std::move(done));
 }
 
-void MapWriter::commit(wire::MapUpdate update, Completion<> done) {
+void MapWriter::commit(wire::MapUpdate update, Completion<> done, bool should_resolve) {
   TWINSTORE_CHECK(!is_committing_);
   const ClusterMap& map = follower_.get_map();
   for (wire::Event& event : *update.mutable_events()) {
@@ -116,14 +154,18 @@ void MapWriter::commit(wire::MapUpdate update, Completion<> done) {
   map.stamp_update(update);
   is_committing_ = true;
   const auto committed = std::make_shared<wire::MapUpdate>(update);
-  store_.commit(std::move(update), lifetime_.bind([this, committed, done = std::move(done)](Result<> result) {
+  store_.commit(std::move(update), lifetime_.bind([this, committed, should_resolve,
+                                                   done = std::move(done)](Result<> result) {
     is_committing_ = false;
     if (!result) {
       TWINSTORE_PROBE("controller.commit_failed");
       spdlog::warn("map revision {} is not confirmed: {}", committed->revision(), result.error().message);
       needs_load_ = true;
       if (result.error().code == ErrorCode::kAborted) ++refusal_count_;
-      return done(std::move(result));
+      if (!should_resolve || !is_outcome_unknown(result.error())) return done(std::move(result));
+      in_doubt_commits_.push_back({committed->revision(), committed->hash(), result.error().message,
+                                   runtime_.now() + kResolutionTimeout, done});
+      return;
     }
     refusal_count_ = 0;
     confirmation_time_ = runtime_.now();

@@ -31,11 +31,25 @@ class MapWriter {
   void refresh_map(Completion<> done);
 
   // Stores `update` as the next revision and applies it to the follower. Requires can_commit().
-  void commit(wire::MapUpdate update, Completion<> done);
+  // With `should_resolve`, a commit that the store leaves in doubt completes once its revision is decided:
+  // with success, or with kAborted if another update has it. It fails with kUnknown if that takes too long.
+  void commit(wire::MapUpdate update, Completion<> done, bool should_resolve = false);
 
  private:
   static constexpr int kMaxRefusalCount = 5;
 
+  struct InDoubtCommit {
+    Revision revision = 0;
+    uint64_t hash = 0;
+    std::string error_message;
+    Time deadline;
+    Completion<> done;
+  };
+
+  void resolve_commits();
+  [[nodiscard]] Result<> find_outcome(const InDoubtCommit& commit) const;
+  // Commits an empty update as the next revision, so that no delayed commit of that revision can succeed.
+  void commit_fence();
   void load();
   // `known` is the follower's revision at the start of the load. Returns whether its map is now the latest.
   bool handle_load(Revision known, bool was_leader, Result<std::vector<wire::MapUpdate>> updates);
@@ -47,7 +61,9 @@ class MapWriter {
   const std::string cluster_id_;
   bool is_loading_ = false;
   bool is_committing_ = false;
+  bool is_fencing_ = false;
   bool needs_load_ = true;
+  Time next_fence_time_ = Time::min();
   Time next_load_time_ = Time::min();
   // When the store last answered while this controller led.
   std::optional<Time> confirmation_time_;
@@ -57,6 +73,8 @@ class MapWriter {
   size_t uncompacted_bytes_ = 0;
   // The calls of refresh_map() that wait for the next load to start.
   std::vector<Completion<>> refreshes_;
+  // Bounded by the deadlines, because a load separates any two failed commits.
+  std::vector<InDoubtCommit> in_doubt_commits_;
   Lifetime lifetime_;
 };
 

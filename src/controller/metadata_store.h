@@ -27,7 +27,8 @@ class MetadataStore {
   virtual void load(Revision known, Completion<std::vector<wire::MapUpdate>> done) = 0;
 
   // Stores `update` if the latest revision is update.revision() - 1 with hash update.previous_hash().
-  // Fails with kAborted if it is not; after any other error the outcome is unknown.
+  // Fails with kAborted if it is not. After an error that satisfies is_outcome_unknown(), the update may have
+  // been stored, or may be stored later. After any other, it never is.
   virtual void commit(wire::MapUpdate update, Completion<> done) = 0;
   // Replaces the updates up to `complete.revision()`, which is committed, with `complete`.
   virtual void compact(wire::MapUpdate complete, Completion<> done) = 0;

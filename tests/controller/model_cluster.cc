@@ -19,12 +19,8 @@ class ModelCluster::Store : public MetadataStore {
   }
   void commit(wire::MapUpdate update, Completion<> done) override {
     cluster_.runtime.schedule(10ms, [this, update = std::move(update), done = std::move(done)] {
-      if (update.revision() != cluster_.map_.get_revision() + 1)
-        return done(make_error(ErrorCode::kAborted, "lost"));
-      cluster_.observe_update(update);
-      TWINSTORE_CHECK(cluster_.map_.apply(update).has_value());
-      cluster_.updates_.push_back(update);
-      done({});
+      const auto apply = [this, update] { return apply_update(update); };
+      done(cluster_.intercept_commit ? cluster_.intercept_commit(update, apply) : apply());
     });
   }
   void compact(wire::MapUpdate, Completion<> done) override {
@@ -32,6 +28,14 @@ class ModelCluster::Store : public MetadataStore {
   }
 
  private:
+  Result<> apply_update(const wire::MapUpdate& update) {
+    if (update.revision() != cluster_.map_.get_revision() + 1) return make_error(ErrorCode::kAborted, "lost");
+    cluster_.observe_update(update);
+    TWINSTORE_CHECK(cluster_.map_.apply(update).has_value());
+    cluster_.updates_.push_back(update);
+    return {};
+  }
+
   ModelCluster& cluster_;
   PeerId id_;
 };

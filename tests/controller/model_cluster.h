@@ -45,6 +45,8 @@ class ModelCluster {
   // False also stops recovery.
   bool is_resync_enabled = true;
   PeerId leader = kFirstControllerId;
+  // If set, runs in place of each commit to the store, and returns its result. `apply` is the commit.
+  std::function<Result<>(const wire::MapUpdate&, const std::function<Result<>()>& apply)> intercept_commit;
   size_t largest_delta_bytes = 0;
   // Runs before each update is applied to get_map().
   std::function<void(const wire::MapUpdate&)> observe_update = [](const wire::MapUpdate&) {};
