@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 constexpr std::array kNames = {"north-c1", "north-c2", "south-c1", "south-c2", "witness-c1"};
 constexpr std::array kSiteNames = {"north", "south", "witness"};
 constexpr NodeId kNodeCount = 4;
+constexpr Duration kReportInterval = 50ms;
 
 SiteId get_site(size_t index) { return index / 2; }
 
@@ -30,6 +31,12 @@ uint16_t get_port(int socket) {
 }
 
 }  // namespace
+
+// A running loop reads the clock at least once in kReportInterval.
+Time StallFreeRuntime::now() const {
+  const Time loop_time = loop_.now();
+  return time_ += std::min(loop_time - std::exchange(last_loop_time_, loop_time), 2 * kReportInterval);
+}
 
 class EtcdClusterTest::LocalTransport final : public Transport {
  public:
@@ -137,7 +144,7 @@ void EtcdClusterTest::send_node_reports() {
     for (NodeId node = 1; node <= kNodeCount; ++node)
       deliver_message(node, kFirstControllerId + index, message);
   }
-  loop.schedule(50ms, [this] { send_node_reports(); });
+  loop.schedule(kReportInterval, [this] { send_node_reports(); });
 }
 
 std::unique_ptr<HttpClient> EtcdClusterTest::make_client(const TlsFiles& files) {
@@ -150,7 +157,7 @@ void EtcdClusterTest::start_controllers(const std::vector<ControllerIndex>& inde
     controller.http = make_client(get_tls_files(controller.config.directory));
     controller.supervisor =
         std::make_unique<EtcdSupervisor>(controller.config, MemberDirectory::open(controller.config).value(),
-                                         loop, *controller.transport, *controller.http);
+                                         runtime_, *controller.transport, *controller.http);
   }
 }
 
@@ -217,12 +224,16 @@ void EtcdClusterTest::record_etcd_pids() {
 }
 
 bool EtcdClusterTest::wait_until(const std::function<bool()>& is_done, Duration timeout) {
-  return loop.run_until(
+  const Time deadline = runtime_.now() + timeout;
+  bool has_succeeded = false;
+  loop.run_until(
       [&] {
         record_etcd_pids();
-        return is_done();
+        has_succeeded = is_done();
+        return has_succeeded || runtime_.now() >= deadline;
       },
-      timeout);
+      Duration::max());
+  return has_succeeded;
 }
 
 bool EtcdClusterTest::wait_for_quorum(const std::vector<ControllerIndex>& indexes) {

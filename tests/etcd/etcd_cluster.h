@@ -18,6 +18,26 @@ enum ControllerIndex : uint8_t { kNorth1, kNorth2, kSouth1, kSouth2, kWitness };
 inline constexpr std::array kAllControllers = {kNorth1, kNorth2, kSouth1, kSouth2, kWitness};
 inline constexpr SiteId kSouthSite = 1;
 
+// The supervisors' runtime. Its clock skips the time for which `loop` is blocked or descheduled. The loop
+// also carries every simulated message, so after such a stall all controllers and nodes would seem to have
+// failed.
+class StallFreeRuntime final : public Runtime {
+ public:
+  explicit StallFreeRuntime(EventLoop& loop)
+      : loop_(loop), last_loop_time_(loop.now()), time_(last_loop_time_) {}
+
+  [[nodiscard]] Time now() const override;
+  [[nodiscard]] uint64_t get_wall_micros() const override { return loop_.get_wall_micros(); }
+  uint64_t generate_random() override { return loop_.generate_random(); }
+  void post(Task task) override { loop_.post(std::move(task)); }
+  void schedule(Duration delay, Task task) override { loop_.schedule(delay, std::move(task)); }
+
+ private:
+  EventLoop& loop_;
+  mutable Time last_loop_time_;
+  mutable Time time_;
+};
+
 // Five supervisors on one event loop, each with a real etcd process. etcd's traffic between the sites crosses
 // the link emulator. The supervisors' messages and the nodes are simulated.
 class EtcdClusterTest : public testing::Test {
@@ -42,6 +62,7 @@ class EtcdClusterTest : public testing::Test {
   }
   std::unique_ptr<HttpClient> make_client(const TlsFiles& files);
 
+  // `timeout` is measured on the supervisors' clock.
   [[nodiscard]] bool wait_until(const std::function<bool()>& is_done, Duration timeout = 120s);
   [[nodiscard]] bool wait_for_quorum(const std::vector<ControllerIndex>& indexes);
   // Fails the test if one of these members starts within several seconds.
@@ -54,6 +75,17 @@ class EtcdClusterTest : public testing::Test {
     start([&](Result<T> value) { result = std::move(value); });
     TWINSTORE_CHECK(wait_until([&] { return result.has_value(); }));
     return *std::move(result);
+  }
+
+  // Repeats an idempotent operation until it succeeds or aborts. An election or a timeout causes other
+  // errors.
+  template <typename T = void>
+  Result<T> await_with_retries(const auto& start) {
+    const Time deadline = runtime_.now() + 60s;
+    while (true) {
+      Result<T> result = await_result<T>(start);
+      if (result || result.error().code == ErrorCode::kAborted || runtime_.now() >= deadline) return result;
+    }
   }
 
   // The update that follows `revision`.
@@ -98,6 +130,7 @@ class EtcdClusterTest : public testing::Test {
   void record_etcd_pids();
   [[nodiscard]] bool is_from_site(SiteId site, int socket) const;
 
+  StallFreeRuntime runtime_{loop};
   std::vector<Descriptor> reserved_ports_;
   std::array<ControllerProcess, kAllControllers.size()> controllers_;
   std::shared_ptr<LinkState> link_;

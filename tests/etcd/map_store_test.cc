@@ -15,7 +15,7 @@ class MapStoreTest : public EtcdClusterTest {
     wire::MapUpdate complete;
     complete.set_revision(compacted_revision);
     complete.set_is_complete(true);
-    return await_result(
+    return await_with_retries(
         [&](Completion<> done) { get_supervisor(kWitness).compact(complete, std::move(done)); });
   }
 
@@ -48,24 +48,35 @@ class MapStoreTest : public EtcdClusterTest {
 };
 
 TEST_F(MapStoreTest, CommitsOnlyTheSuccessorOfTheHead) {
+  const auto commit_on_north = [&](const wire::MapUpdate& update) {
+    return await_with_retries(
+        [&](Completion<> done) { get_supervisor(kNorth1).commit(update, std::move(done)); });
+  };
   wire::MapUpdate forked = make_next_update();
   forked.set_previous_hash(1);
-  EXPECT_EQ(commit_update(kNorth1, forked).error().code, ErrorCode::kAborted);
+  EXPECT_EQ(commit_on_north(forked).error().code, ErrorCode::kAborted);
   wire::MapUpdate second_first;
   second_first.set_revision(1);
-  EXPECT_EQ(commit_update(kNorth1, second_first).error().code, ErrorCode::kAborted);
+  EXPECT_EQ(commit_on_north(second_first).error().code, ErrorCode::kAborted);
+  ASSERT_THAT(load_updates(kNorth1, 1), testing::IsEmpty());
 
   std::vector<uint64_t> committed_hashes;
-  size_t completed_count = 0;
-  for (const ControllerIndex index : kAllControllers) {
-    wire::MapUpdate update = make_next_update();
-    update.set_hash(index);
-    get_supervisor(index).commit(update, [&, index](const Result<>& result) {
-      if (result) committed_hashes.push_back(index);
-      ++completed_count;
-    });
+  // An election can drop all five proposals. A success or an abort implies that one has committed.
+  const Time deadline = loop.now() + 60s;
+  for (bool is_decided = false; !is_decided;) {
+    ASSERT_LT(loop.now(), deadline);
+    size_t completed_count = 0;
+    for (const ControllerIndex index : kAllControllers) {
+      wire::MapUpdate update = make_next_update();
+      update.set_hash(index);
+      get_supervisor(index).commit(update, [&, index](const Result<>& result) {
+        if (result) committed_hashes.push_back(index);
+        is_decided |= result || result.error().code == ErrorCode::kAborted;
+        ++completed_count;
+      });
+    }
+    ASSERT_TRUE(wait_until([&] { return completed_count == kAllControllers.size(); }));
   }
-  ASSERT_TRUE(wait_until([&] { return completed_count == kAllControllers.size(); }));
   const std::vector<wire::MapUpdate> updates = load_updates(kSouth2, 1);
   ASSERT_EQ(updates.size(), 1);
   EXPECT_LE(committed_hashes.size(), 1);
@@ -85,11 +96,14 @@ TEST_F(MapStoreTest, CompactionDiscardsUpdatesAndEtcdHistory) {
   EXPECT_EQ(updates[0].revision(), 38);
   commit_next(kSouth1);
 
-  const auto old_value =
-      send_request(get_tls_files(get_config(kWitness).directory),
-                   get_etcd_client_url(get_controller_spec(get_config(kWitness))),
-                   {.target = "/v3/kv/range", .body = R"({"key": "YQ==", "revision": "30"})"});
-  EXPECT_THAT(old_value.value().body, testing::HasSubstr("compacted"));
+  // The store compacts etcd's history in the background, and does not repeat a request that an election
+  // drops.
+  const Time deadline = loop.now() + 60s;
+  while (boost::json::serialize(call_witness_member("/v3/kv/range", R"({"key": "YQ==", "revision": "30"})"))
+             .find("compacted") == std::string::npos) {
+    ASSERT_LT(loop.now(), deadline);
+    ASSERT_TRUE(compact_map(38));
+  }
 }
 
 TEST_F(MapStoreTest, StoresLargeUpdatesAndRefusesOversizedOnes) {
@@ -106,8 +120,13 @@ TEST_F(MapStoreTest, StoresLargeUpdatesAndRefusesOversizedOnes) {
 }
 
 TEST_F(MapStoreTest, SpaceAlarmOfAFormerMemberIsDisarmed) {
-  const auto raised = call_witness_member("/v3/maintenance/alarm",
-                                          R"({"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": "7"})");
+  const Time deadline = loop.now() + 60s;
+  boost::json::value raised;
+  // An election can drop the proposal.
+  do {
+    raised = call_witness_member("/v3/maintenance/alarm",
+                                 R"({"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": "7"})");
+  } while (raised.as_object().contains("error") && loop.now() < deadline);
   ASSERT_EQ(raised.at("alarms").as_array().size(), 1);
   commit_next(kWitness);
 }
@@ -172,7 +191,7 @@ TEST_F(MapStoreTest, EtcdReportsItsSyncs) {
   const ProcessConfig& config = get_config(kWitness);
   const auto http = make_client(get_tls_files(config.directory));
   EtcdClient client(*http, get_etcd_client_url(get_controller_spec(config)));
-  const auto totals = await_result<EtcdSyncTotals>([&](auto done) { client.get_sync_totals(done); });
+  const auto totals = await_with_retries<EtcdSyncTotals>([&](auto done) { client.get_sync_totals(done); });
   ASSERT_TRUE(totals) << totals.error().message;
   EXPECT_GT(totals->count, 0);
   EXPECT_GT(totals->seconds, 0);

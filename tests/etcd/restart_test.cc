@@ -13,6 +13,8 @@ using testing::HasSubstr;
 using Request = wire::ControlRequest;
 
 const std::vector kAll(kAllControllers.begin(), kAllControllers.end());
+// For a scenario that must be set up again if a stall of etcd causes an election.
+constexpr int kMaxAttemptCount = 10;
 
 class RestartTest : public EtcdClusterTest {
  protected:
@@ -46,6 +48,8 @@ class RestartTest : public EtcdClusterTest {
   }
 
   uint64_t get_member_id(ControllerIndex index) { return get_supervisor(index).make_status().member_id(); }
+
+  uint64_t get_term(ControllerIndex index) { return get_supervisor(index).make_status().term(); }
 
   std::filesystem::path get_etcd_path(ControllerIndex index) {
     return get_data_directory(get_config(index)) / "etcd";
@@ -86,6 +90,11 @@ TEST_F(RestartTest, OutdatedStatusOfARestartedMemberCausesNoReplacement) {
   start_controllers({kNorth1});
   wire::PeerMessage outdated;
   ASSERT_TRUE(wait_until([&] {
+    // If the quorum stalls, the member resumes without a request.
+    if (get_supervisor(kNorth1).get_member_pid() != 0) {
+      kill_controllers({kNorth1});
+      start_controllers({kNorth1});
+    }
     *outdated.mutable_supervisor_status() = get_supervisor(kNorth1).make_status();
     return outdated.supervisor_status().is_join_requested();
   }));
@@ -104,25 +113,31 @@ TEST_F(RestartTest, OutdatedStatusOfARestartedMemberCausesNoReplacement) {
 }
 
 TEST_F(RestartTest, MemberRolledBackToAnEarlierTermStartsInTheCurrentTerm) {
-  ASSERT_NO_FATAL_FAILURE(move_leadership(kWitness));
   const uint64_t member_id = get_member_id(kWitness);
-  save_image(kWitness);
-  commit_next(kWitness);
-  kill_controllers({kWitness});
-  // Any pause can elect another leader before the kill, which would require the witness's later entries.
-  // At least one of these two is elected after it.
-  for (const ControllerIndex index : {kNorth1, kNorth2}) ASSERT_NO_FATAL_FAILURE(move_leadership(index));
-  restore_image(kWitness);
-  const EtcdWalSummary image = read_etcd_wal(get_etcd_path(kWitness));
-  ASSERT_NO_FATAL_FAILURE(start_and_wait_for_process(kWitness));
-  kill_controllers({kWitness});
-  const EtcdWalSummary started = read_etcd_wal(get_etcd_path(kWitness));
-  EXPECT_GT(started.term, image.term);
-  EXPECT_THAT(started.vote, testing::Not(testing::AnyOf(0, member_id)));
+  bool has_joined = false;
+  for (int attempt = 0; !has_joined; ++attempt) {
+    ASSERT_LT(attempt, kMaxAttemptCount);
+    ASSERT_NO_FATAL_FAILURE(move_leadership(kWitness));
+    save_image(kWitness);
+    commit_next(kWitness);
+    kill_controllers({kWitness});
+    // Any pause can elect another leader before the kill, which would require the witness's later entries.
+    // At least one of these two is elected after it.
+    for (const ControllerIndex index : {kNorth1, kNorth2}) ASSERT_NO_FATAL_FAILURE(move_leadership(index));
+    restore_image(kWitness);
+    const EtcdWalSummary image = read_etcd_wal(get_etcd_path(kWitness));
+    ASSERT_NO_FATAL_FAILURE(start_and_wait_for_process(kWitness));
+    // If the quorum stalls, the member resumes by itself, with its own vote.
+    has_joined = get_supervisor(kWitness).make_status().phase() == wire::MEMBER_PHASE_JOINING;
+    kill_controllers({kWitness});
+    const EtcdWalSummary started = read_etcd_wal(get_etcd_path(kWitness));
+    EXPECT_GT(started.term, image.term);
+    if (has_joined) EXPECT_THAT(started.vote, testing::Not(testing::AnyOf(0, member_id)));
 
-  start_controllers({kWitness});
-  ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
-  EXPECT_EQ(get_member_id(kWitness), member_id);
+    start_controllers({kWitness});
+    ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
+    EXPECT_EQ(get_member_id(kWitness), member_id);
+  }
 }
 
 TEST_F(RestartTest, MemberRestartsOnALogWithATornRecord) {
@@ -156,18 +171,24 @@ TEST_F(RestartTest, LiveQuorumReplacesDamagedEmptiedAndRolledBackMembers) {
   EXPECT_NE(get_member_id(kNorth1), damaged_id);
 
   const uint64_t rolled_back_id = get_member_id(kSouth1);
-  save_image(kSouth1);
-  commit_next(kSouth1);
-  commit_next(kSouth1);
-  kill_controllers({kSouth1, kWitness});
-  restore_image(kSouth1);
-  wipe_controller(kWitness);
-  commit_next(kNorth1);
-  start_controllers({kSouth1});
-  ASSERT_NO_FATAL_FAILURE(expect_map_survives({kSouth1}));
-  EXPECT_NE(get_member_id(kSouth1), rolled_back_id);
-  start_controllers({kWitness});
-  ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
+  for (int attempt = 0; get_member_id(kSouth1) == rolled_back_id; ++attempt) {
+    ASSERT_LT(attempt, kMaxAttemptCount);
+    ASSERT_NO_FATAL_FAILURE(move_leadership(kNorth2));
+    const uint64_t term = get_term(kNorth2);
+    save_image(kSouth1);
+    commit_next(kSouth1);
+    commit_next(kSouth1);
+    kill_controllers({kSouth1, kWitness});
+    restore_image(kSouth1);
+    wipe_controller(kWitness);
+    commit_next(kNorth1);
+    start_controllers({kSouth1});
+    ASSERT_NO_FATAL_FAILURE(expect_map_survives({kSouth1}));
+    // The leader of a later term has not matched the lost entries, so it may restart the member.
+    if (get_term(kSouth1) == term) ASSERT_NE(get_member_id(kSouth1), rolled_back_id);
+    start_controllers({kWitness});
+    ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
+  }
 
   // The three replacements are voters: they are a quorum by themselves.
   kill_controllers({kNorth2, kSouth2});
@@ -198,7 +219,15 @@ TEST_F(RestartTest, QuorumReturnsAlthoughTheFirstMemberToResumeWasRemoved) {
   const ProcessConfig& config = get_config(kNorth1);
   const auto http = make_client(get_tls_files(config.directory));
   EtcdClient client(*http, get_etcd_client_url(get_controller_spec(config)));
-  ASSERT_TRUE(await_result([&](auto done) { client.remove_member(removed_id, done); }));
+  // A removal that timed out may have committed, and then etcd refuses its repetition.
+  for (int attempt = 0; !await_result([&](auto done) { client.remove_member(removed_id, done); });
+       ++attempt) {
+    ASSERT_LT(attempt, kMaxAttemptCount);
+    load_updates(kNorth1, 0);
+    const auto members =
+        await_with_retries<std::vector<EtcdMember>>([&](auto done) { client.list_members(done); });
+    if (std::ranges::count(members.value(), removed_id, &EtcdMember::id) == 0) break;
+  }
   kill_controllers({kWitness});
   restore_image(kWitness);
   ASSERT_TRUE(wait_until([&] { return !get_supervisor(kNorth1).make_status().has_quorum(); }));
@@ -207,10 +236,11 @@ TEST_F(RestartTest, QuorumReturnsAlthoughTheFirstMemberToResumeWasRemoved) {
 }
 
 TEST_F(RestartTest, ReplacementJoinsFromASnapshotAndResumesOnIt) {
-  // etcd keeps 5,000 entries behind its latest snapshot. Each compaction of the map writes two.
+  // etcd keeps 5,000 entries behind its latest snapshot. Each compaction of the map writes up to two.
   const wire::MapUpdate first = load_updates(kWitness, 0).front();
   int completed_count = 0;
-  for (int batch_end = 50; batch_end <= 3500; batch_end += 50) {
+  for (int batch_end = 50; get_supervisor(kWitness).make_status().applied_index() < 7000; batch_end += 50) {
+    ASSERT_TRUE(wait_for_quorum({kWitness}));
     for (int index = 0; index < 50; ++index) {
       get_supervisor(kWitness).compact(first, [&](const Result<>&) { ++completed_count; });
     }
@@ -382,12 +412,27 @@ TEST_F(RestartTest, RestartedMajorityResumesAfterConfirmation) {
 
 TEST_F(RestartTest, RolledBackWitnessDoesNotForkTheMapDuringALinkCut) {
   save_image(kWitness);
-  // South must lead: North's members then receive nothing during the cut.
-  ASSERT_NO_FATAL_FAILURE(move_leadership(kSouth1));
-  set_link_cut(true);
-  commit_next(kSouth1, kSouthSite);
-  ASSERT_TRUE(wait_for_quorum({kSouth1, kSouth2, kWitness}));
-  kill_controllers({kWitness});
+  // South must lead throughout: North's members then receive nothing during the cut.
+  for (int attempt = 0;; ++attempt) {
+    ASSERT_LT(attempt, kMaxAttemptCount);
+    ASSERT_NO_FATAL_FAILURE(move_leadership(kSouth1));
+    const uint64_t term = get_term(kSouth1);
+    set_link_cut(true);
+    // The witness is in every quorum, whichever member leads.
+    commit_next(kWitness, kSouthSite);
+    ASSERT_TRUE(wait_until([&] {
+      return get_term(kWitness) > term ||
+             std::ranges::all_of(std::array{kSouth1, kSouth2, kWitness}, [&](ControllerIndex index) {
+               const wire::SupervisorStatus status = get_supervisor(index).make_status();
+               return status.has_quorum() && status.state().map_revision() >= revision;
+             });
+    }));
+    kill_controllers({kWitness});
+    if (read_etcd_wal(get_etcd_path(kWitness)).term == term) break;
+    set_link_cut(false);
+    start_controllers({kWitness});
+    ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
+  }
   restore_image(kWitness);
   start_controllers({kWitness});
   expect_stopped({kWitness}, "lacks log entries");
@@ -463,12 +508,13 @@ TEST_F(RestartTest, ForcedRecoveryOnADamagedDatabaseUsesTheMapOfANode) {
 }
 
 TEST_F(RestartTest, ForcedRecoveryFencesTheLostMembers) {
+  ASSERT_TRUE(wait_for_quorum({kSouth1}));
   EXPECT_THAT(confirm_action(kSouth1, Request::ACTION_RECOVER), HasSubstr("quorum is alive"));
   commit_next(kSouth1);
   // No node supplies the last revision here, and etcd persists a commit index only with a later entry.
   const wire::MapUpdate first = load_updates(kSouth1, 0).front();
-  ASSERT_TRUE(
-      await_result([&](Completion<> done) { get_supervisor(kSouth1).compact(first, std::move(done)); }));
+  ASSERT_TRUE(await_with_retries(
+      [&](Completion<> done) { get_supervisor(kSouth1).compact(first, std::move(done)); }));
   ASSERT_TRUE(wait_for_quorum(kAll));
   kill_controllers({kNorth1, kNorth2, kWitness, kSouth2});
   start_controllers({kSouth2});
@@ -506,13 +552,27 @@ TEST_F(RestartTest, OperatorReplacesAMemberThroughTheControlSocket) {
     return reply.get().value();
   };
 
-  // The other supervisors' statuses arrive periodically.
-  ASSERT_TRUE(
-      wait_until([&] { return get_supervisor(kNorth1).handle_control_request(request).refusal().empty(); }));
+  // A stall of etcd between the requests interrupts the quorum. Nothing else excuses a refusal.
+  const auto has_quorum_of_others = [](const wire::ControlReply& reply) {
+    return std::ranges::count_if(reply.controllers(), [](const wire::SupervisorStatus& status) {
+             return status.has_quorum() && status.controller() != kFirstControllerId + kNorth1;
+           }) >= 3;
+  };
   const uint64_t old_member_id = get_member_id(kNorth1);
-  request.set_evidence_code(send_request().evidence_code());
-  EXPECT_EQ(get_member_id(kNorth1), old_member_id);
-  ASSERT_EQ(send_request().refusal(), "");
+  wire::ControlReply reply;
+  for (int attempt = 0; !has_quorum_of_others(reply); ++attempt) {
+    ASSERT_LT(attempt, kMaxAttemptCount);
+    request.clear_evidence_code();
+    // The other supervisors' statuses arrive periodically.
+    ASSERT_TRUE(wait_until(
+        [&] { return get_supervisor(kNorth1).handle_control_request(request).refusal().empty(); }));
+    reply = send_request();
+    EXPECT_EQ(get_member_id(kNorth1), old_member_id);
+    if (!has_quorum_of_others(reply)) continue;
+    request.set_evidence_code(reply.evidence_code());
+    reply = send_request();
+  }
+  ASSERT_EQ(reply.refusal(), "");
   expect_map_survives(kAll);
   EXPECT_NE(get_member_id(kNorth1), old_member_id);
 }
