@@ -9,8 +9,10 @@ Model-written. Found by a model that ran `etcd_test` while it paused the test pr
 | One event loop carries all five supervisors and the simulated nodes. After it stalled for 1 s, every controller and node seemed absent, and operators' commands were refused. | The supervisors' clock skips such stalls (`StallFreeRuntime`). So do the timeouts of `wait_until`, so a stall no longer shortens a window in which nothing may happen. |
 | An election or a short loss of the quorum changed the scenario. A new leader may restart a rolled-back member, and a member may resume without a request to join. | The test sets its scenario up again, only if the term or the member's phase shows that this happened. |
 | A request with an unknown outcome counted as a failure, or as a log entry. | Idempotent requests are repeated. The snapshot test writes until the applied index is high enough. |
+| An election during a link cut chose a member in North, which South cannot reach. The fixture has no `Controller`, so nothing moved the leadership again. | `preferred_leader` returns it to the witness. |
 
-**Test.** With the same pauses, 0 of 1,381 runs failed. With the fix of N33 reverted, the rule against a stale leader disabled, or etcd's history left uncompacted, the changed tests still fail.
+**Test.** With the first three fixes and the same pauses, 0 of 1,381 runs failed. The fourth cause failed 2 of 60 further runs of `MemberIsRestartedAndReplacedDuringALinkCut`, and 0 of 110 after its fix.
+With the fix of N33 reverted, the rule against a stale leader disabled, or etcd's history left uncompacted, the changed tests still fail.
 
 **What remains.** With 26 tests at a time on 3 cores, 8 of 116 runs failed. One had the second cause and was then fixed. In six, a map update of 1 or 8 MiB did not commit in 60 s.
 In one, a member took longer to start than a confirmation of the restart lasts.

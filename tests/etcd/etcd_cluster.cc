@@ -92,6 +92,7 @@ EtcdClusterTest::EtcdClusterTest() {
   link_->set_shape({.mbit = 200, .rtt_ms = 3});
   emulator_ = std::make_unique<LinkEmulator>(link_, std::move(routes), 1);
   send_node_reports();
+  restore_preferred_leader();
 }
 
 EtcdClusterTest::~EtcdClusterTest() {
@@ -145,6 +146,14 @@ void EtcdClusterTest::send_node_reports() {
       deliver_message(node, kFirstControllerId + index, message);
   }
   loop.schedule(kReportInterval, [this] { send_node_reports(); });
+}
+
+void EtcdClusterTest::restore_preferred_leader() {
+  for (const ControllerProcess& controller : controllers_) {
+    if (preferred_leader && controller.supervisor)
+      controller.supervisor->transfer_leadership(kFirstControllerId + *preferred_leader);
+  }
+  loop.schedule(kReportInterval, [this] { restore_preferred_leader(); });
 }
 
 std::unique_ptr<HttpClient> EtcdClusterTest::make_client(const TlsFiles& files) {

@@ -112,6 +112,8 @@ class EtcdClusterTest : public testing::Test {
   Revision persisted_node_revision = 0;
   // Drops the messages of this supervisor, as if it hung.
   std::optional<ControllerIndex> silent_controller;
+  // Any other leader transfers the leadership to this member, as its controller would after an election.
+  std::optional<ControllerIndex> preferred_leader;
 
  private:
   class LocalTransport;
@@ -127,6 +129,7 @@ class EtcdClusterTest : public testing::Test {
   uint16_t reserve_port();
   void deliver_message(PeerId sender, PeerId receiver, wire::PeerMessage message);
   void send_node_reports();
+  void restore_preferred_leader();
   void record_etcd_pids();
   [[nodiscard]] bool is_from_site(SiteId site, int socket) const;
 

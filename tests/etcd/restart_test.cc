@@ -260,6 +260,8 @@ TEST_F(RestartTest, ReplacementJoinsFromASnapshotAndResumesOnIt) {
 
 TEST_F(RestartTest, MemberIsRestartedAndReplacedDuringALinkCut) {
   ASSERT_NO_FATAL_FAILURE(move_leadership(kWitness));
+  // Only the witness reaches all members during the cut.
+  preferred_leader = kWitness;
   set_link_cut(true);
   for (const bool is_emptied : {false, true}) {
     kill_controllers({kSouth1});
@@ -454,9 +456,11 @@ TEST_F(RestartTest, QuorumReturnsDuringALinkCutAfterTheWitnessAndOthersRestart) 
   for (const std::vector<ControllerIndex>& indexes :
        {std::vector{kWitness, kSouth1}, {kWitness, kNorth1, kSouth1}, kAll}) {
     ASSERT_NO_FATAL_FAILURE(move_leadership(kWitness));
+    preferred_leader = kWitness;
     set_link_cut(true);
     commit_next(kWitness);
     ASSERT_TRUE(wait_for_quorum(kAll));
+    preferred_leader.reset();
     kill_controllers(indexes);
     start_controllers(indexes);
     ASSERT_NO_FATAL_FAILURE(expect_map_survives({kWitness}));
