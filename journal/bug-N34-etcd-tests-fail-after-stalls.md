@@ -14,6 +14,9 @@ Model-written. Found by a model that ran `etcd_test` while it paused the test pr
 **Test.** With the first three fixes and the same pauses, 0 of 1,381 runs failed. The fourth cause failed 2 of 60 further runs of `MemberIsRestartedAndReplacedDuringALinkCut`, and 0 of 110 after its fix.
 With the fix of N33 reverted, the rule against a stale leader disabled, or etcd's history left uncompacted, the changed tests still fail.
 
+**Review.** A second model found that three tests retried without evidence of a stall. They passed with two planted bugs that the old tests detect: etcd's history compacted one compaction late, and a member that resumes once beside a live quorum.
+They now retry only after an election, a stall or a loss of the quorum, and fail with those bugs. Each passed 30 runs with pauses and 30 without.
+
 **What remains.** With 26 tests at a time on 3 cores, 8 of 116 runs failed. One had the second cause and was then fixed. In six, a map update of 1 or 8 MiB did not commit in 60 s.
 In one, a member took longer to start than a confirmation of the restart lasts.
 

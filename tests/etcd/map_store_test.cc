@@ -88,6 +88,8 @@ TEST_F(MapStoreTest, CompactionDiscardsUpdatesAndEtcdHistory) {
   EXPECT_EQ(load_updates(kNorth1, 0).size(), 40);
   EXPECT_THAT(load_updates(kNorth1, 40), testing::IsEmpty());
 
+  std::string term = read_raft_term();
+  Time last_check_time = loop.now();
   ASSERT_TRUE(compact_map(38));
   ASSERT_TRUE(compact_map(20));
   const std::vector<wire::MapUpdate> updates = load_updates(kNorth1, 3);
@@ -97,12 +99,15 @@ TEST_F(MapStoreTest, CompactionDiscardsUpdatesAndEtcdHistory) {
   commit_next(kSouth1);
 
   // The store compacts etcd's history in the background, and does not repeat a request that an election
-  // drops.
+  // drops or that times out after 2 s. Without an election or a stall, one compaction must suffice.
   const Time deadline = loop.now() + 60s;
   while (boost::json::serialize(call_witness_member("/v3/kv/range", R"({"key": "YQ==", "revision": "30"})"))
              .find("compacted") == std::string::npos) {
-    ASSERT_LT(loop.now(), deadline);
-    ASSERT_TRUE(compact_map(38));
+    const Time now = loop.now();
+    ASSERT_LT(now, deadline) << "etcd revision 30 was not compacted";
+    const bool has_stalled = now - std::exchange(last_check_time, now) >= 1s;
+    const std::string previous_term = std::exchange(term, read_raft_term());
+    if (has_stalled || term != previous_term) ASSERT_TRUE(compact_map(38));
   }
 }
 

@@ -51,6 +51,12 @@ class RestartTest : public EtcdClusterTest {
 
   uint64_t get_term(ControllerIndex index) { return get_supervisor(index).make_status().term(); }
 
+  // All five controllers must be running.
+  bool is_quorum_lost() {
+    return std::ranges::none_of(
+        kAll, [&](ControllerIndex index) { return get_supervisor(index).make_status().has_quorum(); });
+  }
+
   std::filesystem::path get_etcd_path(ControllerIndex index) {
     return get_data_directory(get_config(index)) / "etcd";
   }
@@ -89,9 +95,11 @@ TEST_F(RestartTest, OutdatedStatusOfARestartedMemberCausesNoReplacement) {
   kill_controllers({kNorth1});
   start_controllers({kNorth1});
   wire::PeerMessage outdated;
+  bool has_lost_quorum = false;
   ASSERT_TRUE(wait_until([&] {
+    has_lost_quorum |= is_quorum_lost();
     // If the quorum stalls, the member resumes without a request.
-    if (get_supervisor(kNorth1).get_member_pid() != 0) {
+    if (get_supervisor(kNorth1).get_member_pid() != 0 && std::exchange(has_lost_quorum, false)) {
       kill_controllers({kNorth1});
       start_controllers({kNorth1});
     }
@@ -126,9 +134,15 @@ TEST_F(RestartTest, MemberRolledBackToAnEarlierTermStartsInTheCurrentTerm) {
     for (const ControllerIndex index : {kNorth1, kNorth2}) ASSERT_NO_FATAL_FAILURE(move_leadership(index));
     restore_image(kWitness);
     const EtcdWalSummary image = read_etcd_wal(get_etcd_path(kWitness));
-    ASSERT_NO_FATAL_FAILURE(start_and_wait_for_process(kWitness));
+    start_controllers({kWitness});
+    bool has_lost_quorum = false;
+    ASSERT_TRUE(wait_until([&] {
+      has_lost_quorum |= is_quorum_lost();
+      return get_supervisor(kWitness).get_member_pid() != 0;
+    }));
     // If the quorum stalls, the member resumes by itself, with its own vote.
     has_joined = get_supervisor(kWitness).make_status().phase() == wire::MEMBER_PHASE_JOINING;
+    ASSERT_TRUE(has_joined || has_lost_quorum) << "the member resumed although a quorum was alive";
     kill_controllers({kWitness});
     const EtcdWalSummary started = read_etcd_wal(get_etcd_path(kWitness));
     EXPECT_GT(started.term, image.term);
