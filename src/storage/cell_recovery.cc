@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <regex>
+
 #include "storage/cell_ingester.h"
 #include "storage/cell_iterator.h"
 #include "storage/cell_verification.h"
@@ -19,13 +21,20 @@ std::string get_replacement_directory(const Disk& disk) { return get_cell_direct
 
 bool is_data_loss(const auto& result) { return !result && result.error().code == ErrorCode::kDataLoss; }
 
+// Omits the checksum that RocksDB computed, which varies if a block returns other wrong bytes in each read.
+std::string identify_damage(const Error& error) {
+  static const std::regex computed_checksum("computed = [0-9]+");
+  return std::regex_replace(error.message, computed_checksum, "");
+}
+
 // Returns kDataLoss only if two calls of `attempt` find the same damage. Different damage is kUnavailable.
 template <typename Attempt>
 auto confirm_data_loss(const Attempt& attempt) -> decltype(attempt()) {
   auto first = attempt();
   if (!is_data_loss(first)) return first;
   auto second = attempt();
-  if (!is_data_loss(second) || second.error().message == first.error().message) return second;
+  if (!is_data_loss(second) || identify_damage(second.error()) == identify_damage(first.error()))
+    return second;
   return make_error(ErrorCode::kUnavailable, "{}", second.error().message);
 }
 

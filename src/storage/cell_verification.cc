@@ -102,9 +102,11 @@ Result<> verify_cell_file(CellDatabase& database, const CellFile& file) {
 }
 
 Result<> verify_all_cells(CellDatabase& database) {
-  for (const CellFile& file : database.list_tables()) TWINSTORE_TRY_IO(verify_table(database, file));
-  // A block that was damaged in memory, before it was written, has a matching file checksum.
+  // A block that was damaged in memory, before it was written, has a matching file checksum. Blocks are
+  // verified first, because their errors have an offset, which tells repeated damage from two transient
+  // faults.
   TWINSTORE_TRY_IO(database.verify_blocks());
+  for (const CellFile& file : database.list_tables()) TWINSTORE_TRY_IO(verify_table(database, file));
   for (const auto& [space, sizes] : database.get_values().list_files())
     TWINSTORE_TRY_IO(verify_values(database, space, std::nullopt));
   return {};

@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -18,6 +19,10 @@ std::atomic<int64_t> remaining_read_count = -1;
 // Of that bit's byte in the read. The middle byte is used if the read is shorter.
 std::atomic<ssize_t> flipped_offset = SSIZE_MAX;
 std::atomic<char> flipped_mask = 0x40;
+// Each read of `kUnstableOffset` in the file with this inode returns another wrong byte there.
+std::atomic<ino_t> unstable_inode = 0;
+std::atomic<int> unstable_read_count = 0;
+constexpr off_t kUnstableOffset = 6000;
 
 }  // namespace
 
@@ -28,6 +33,10 @@ extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset
   const ssize_t count = read_file(descriptor, buffer, size, offset);
   if (count > 0 && remaining_read_count-- == 0)
     static_cast<char*>(buffer)[flipped_offset < count ? flipped_offset.load() : count / 2] ^= flipped_mask;
+  struct stat attributes{};
+  if (unstable_inode != 0 && offset <= kUnstableOffset && kUnstableOffset < offset + count &&
+      fstat(descriptor, &attributes) == 0 && attributes.st_ino == unstable_inode)
+    static_cast<uint8_t*>(buffer)[kUnstableOffset - offset] ^= 1 + (unstable_read_count++ % 255);
   return count;
 }
 
@@ -65,6 +74,7 @@ class TransientReadTest : public testing::TestWithParam<bool> {
     remaining_read_count = -1;
     flipped_offset = SSIZE_MAX;
     flipped_mask = 0x40;
+    unstable_inode = 0;
   }
 
   static CellMap create_cells(VolumeId volume) {
@@ -174,6 +184,35 @@ TEST_F(TransientManifestReadTest, BitFlipInTheTypeOfAnEarlierRecordLosesNoFlush)
   constexpr uint64_t kBlockSize = 32'768;
   flipped_mask = 0x04;
   expect_flushes_survive_bit_flips(kTypeByteOffset, kBlockSize + 1);
+}
+
+class UnstableBlockTest : public TransientReadTest {
+ protected:
+  void SetUp() override {}
+};
+
+TEST_F(UnstableBlockTest, BlockWithOtherWrongBytesInEachReadIsDamage) {
+  Disk disk(original_.get_path(), DiskMode::kModelledSsd, false);
+  CellDatabase database(disk, original_.get_path() / "cells", options_);
+  ASSERT_TRUE(database.open(CellOpenMode::kCreate));
+  for (const VolumeId volume : {1, 2}) {
+    const CellMutation batch = StoreBatch{
+        .space = {volume, 0}, .cells = std::make_shared<CellMap>(create_cells(volume)), .header = "header"};
+    ASSERT_TRUE(database.write({&batch, 1}));
+    ASSERT_TRUE(database.flush());
+  }
+  database.close();
+  struct stat attributes{};
+  ASSERT_EQ(stat(find_files(database.get_directory(), ".sst").at(1).c_str(), &attributes), 0);
+  unstable_inode = attributes.st_ino;
+
+  const auto opened = open_cells(database, CellOpenMode::kExisting, {.verify_checksums = true});
+  ASSERT_FALSE(opened);
+  EXPECT_EQ(opened.error().code, ErrorCode::kDataLoss) << opened.error().message;
+  database.close();
+  ASSERT_NO_FATAL_FAILURE(replace_cells(disk));
+  unstable_inode = 0;
+  EXPECT_THAT(list_intact_volumes(disk), testing::ElementsAre(1));
 }
 
 INSTANTIATE_TEST_SUITE_P(IsResumed, TransientReadTest, testing::Bool());
