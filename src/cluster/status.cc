@@ -80,8 +80,11 @@ class StatusBuilder {
     status_.set_cluster_id(settings.cluster_id());
     if (settings.has_winner_site()) status_.set_winner_site(get_site_name(map_, settings.winner_site()));
     for (const auto& [id, log] : map_.get_commit_logs()) add_commit_log(log);
-    for (const auto& [id, volume] : map_.get_volumes())
-      fill_volume(volume, *status_.add_volumes(), *status_.mutable_summary());
+    for (const auto& [id, volume] : map_.get_volumes()) {
+      v1::VolumeStatus& status = *status_.add_volumes();
+      fill_volume(volume, status, *status_.mutable_summary());
+      count_needed_copies(volume, status);
+    }
     for (const auto& [id, disk] : map_.get_disks()) add_disk(disk);
     add_disk_volumes();
     for (const auto& [id, node] : map_.get_nodes()) add_node(node);
@@ -180,9 +183,25 @@ class StatusBuilder {
     add_repair(repair, summary);
   }
 
+  // A volume that is not serving may need the copies on disks that are no longer its members.
+  void count_needed_copies(const wire::VolumeInfo& volume, const v1::VolumeStatus& status) {
+    if (status.is_activated() && status.healthy_copies() > 0) return;
+    std::set<std::string_view> names(status.awaited_disks().begin(), status.awaited_disks().end());
+    for (const DiskId id : get_copy_disks(volume)) {
+      if (const wire::DiskInfo* disk = map_.find_disk(id)) names.insert(disk->name());
+    }
+    for (const wire::Member& member : volume.config().members())
+      names.erase(map_.get_disk(member.disk()).name());
+    for (const std::string_view name : names) {
+      NeededCopies& copies = needed_copies_[name];
+      ++(is_commit_log(volume.id()) ? copies.log_count : copies.volume_count);
+    }
+  }
+
   void add_commit_log(const wire::VolumeInfo& log) {
     v1::VolumeStatus& status = *status_.add_commit_logs();
     fill_volume(log, status, *status_.mutable_commit_log_summary());
+    count_needed_copies(log, status);
     if (const wire::NodeInfo* node = map_.find_node(log.home_node())) status.set_home_node(node->name());
     if (status.has_survivable_failure_count()) {
       log_survivable_count_ = std::min(log_survivable_count_, status.survivable_failure_count());
@@ -300,8 +319,10 @@ class StatusBuilder {
       status.set_reason(get_disk_reason(disk, status.state()));
       missing_disks_[disk.id()] = &status;
     }
-    status.set_replica_count(slot.replica_count + slot.leaving_count + slot.log_count);
-    status.set_commit_log_replica_count(slot.log_count);
+    const NeededCopies& needed = needed_copies_[disk.name()];
+    status.set_commit_log_replica_count(slot.log_count + needed.log_count);
+    status.set_replica_count(slot.replica_count + slot.leaving_count + needed.volume_count +
+                             status.commit_log_replica_count());
     status.set_owned_volume_count(slot.owned_count);
     status.set_is_draining(disk.is_draining());
     if (const wire::DiskReport* report = find_disk_report(disk.id());
@@ -420,6 +441,11 @@ class StatusBuilder {
     bool has_unfailed_disk = false;
   };
 
+  struct NeededCopies {
+    uint32_t volume_count = 0;
+    uint32_t log_count = 0;
+  };
+
   const ClusterMap& map_;
   const StatusEvidence& evidence_;
   const Placement placement_;
@@ -428,6 +454,8 @@ class StatusBuilder {
   std::map<VolumeId, uint32_t> blocked_counts_;
   const RepairEstimates repairs_;
   std::map<NodeId, NodeTotals> node_totals_;
+  // By disk name. The keys point into `map_` and `status_`.
+  std::map<std::string_view, NeededCopies> needed_copies_;
   // The lowest among the commit logs that have one.
   uint32_t log_survivable_count_ = UINT32_MAX;
   bool has_unknown_log_ = false;

@@ -22,6 +22,25 @@ TEST_F(ControllerTest, DrainRebuildsAnAbsentDiskWithoutTheDelay) {
   EXPECT_LT(cluster->wait_until([&] { return count_log_only_members() == 0; }), 5s);
 }
 
+// P45
+TEST_F(ControllerTest, DrainedDiskShowsTheCopiesThatUnactivatedVolumesMayNeed) {
+  start_cluster();
+  const v1::DiskStatus initial_status = cluster->get_status().disks(0);
+  ASSERT_GT(initial_status.commit_log_replica_count(), 0);
+  ASSERT_GT(initial_status.replica_count(), initial_status.commit_log_replica_count());
+  cluster->edit_report = [](wire::NodeReport& report) { report.clear_volumes(); };
+  cluster->hung_disks = {1};
+  cluster->runtime.run_for(5s);
+  ASSERT_FALSE(cluster->call_admin("SetDraining", make_node_drain("n1")).has_error_code());
+  ASSERT_EQ(count_disk_members(1), 0);
+  const v1::DiskStatus status = cluster->get_status().disks(0);
+  EXPECT_EQ(status.replica_count(), initial_status.replica_count());
+  EXPECT_EQ(status.commit_log_replica_count(), initial_status.commit_log_replica_count());
+
+  cluster->edit_report = [](wire::NodeReport&) {};
+  EXPECT_LT(cluster->wait_until([&] { return cluster->get_status().disks(0).replica_count() == 0; }), 20s);
+}
+
 TEST_F(ControllerTest, DrainEmptiesNodeWithoutLosingRedundancy) {
   start_cluster();
   v1::SetDrainingRequest request = make_node_drain("n1");
