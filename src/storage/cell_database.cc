@@ -251,12 +251,15 @@ Result<> CellDatabase::add_bypassed_bytes(uint64_t byte_count) {
   const bool exceeds_flush_limit =
       max_flush_bytes_ < kUnlimitedFlushBytes && buffered_bytes_ >= max_flush_bytes_;
   if (bypassed_bytes_ < kMaxBypassedBytes && !exceeds_flush_limit) return {};
-  bypassed_bytes_ = buffered_bytes_ = 0;
   if (exceeds_flush_limit) TWINSTORE_TRY_IO(drain_level0());
   rocksdb::FlushOptions options;
   options.wait = false;
   options.allow_write_stall = true;
-  return check_status(database_->Flush(options));
+  const rocksdb::Status status = database_->Flush(options);
+  // RocksDB refuses this flush during a write stop, so the next write requests it again.
+  if (status.IsTryAgain()) return {};
+  bypassed_bytes_ = buffered_bytes_ = 0;
+  return check_status(status);
 }
 
 Result<uint64_t> CellDatabase::flush() {

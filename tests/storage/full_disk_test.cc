@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <future>
+#include <thread>
 
 #include "common/files.h"
 #include "storage/cell_database.h"
@@ -122,6 +123,35 @@ TEST(FullDiskDatabaseTest, WriterWaitsForTheDeletionOfObsoleteTables) {
     if (std::exchange(previous_count, iterators.size()) == iterators.size()) iterators.clear();
   }
   EXPECT_TRUE(writer.get());
+}
+
+// On a small disk, a write requests a flush. RocksDB refuses that if another flush has just stopped writes.
+TEST(FullDiskDatabaseTest, WriteStopDoesNotFailAWrite) {
+  const TemporaryDirectory directory;
+  Disk disk(directory.get_path(), DiskMode::kModelledSsd, true);
+  disk.set_faults({.capacity_bytes = kCapacityBytes});
+  CellDatabase database(disk, directory.get_path() / "cells",
+                        {.pool = std::make_shared<ThreadPool>(),
+                         .block_cache = create_block_cache(1 << 20),
+                         .write_buffer_bytes = 8 << 20,
+                         .on_background_error = [](const Error& error) { ADD_FAILURE() << error.message; }});
+  ASSERT_TRUE(database.open(CellOpenMode::kCreate));
+  const auto cells = std::make_shared<CellMap>();
+  for (int index = 0; index < 300; ++index) (*cells)[fmt::format("r{}", index)] = std::string(2000, 'x');
+  const CellMutation mutation = StoreBatch{.space = {1, 0}, .cells = cells};
+  std::vector<std::jthread> flushers;
+  for (int index = 0; index < 8; ++index) {
+    flushers.emplace_back([&](const std::stop_token& token) {
+      while (!token.stop_requested()) {
+        EXPECT_TRUE(database.flush());
+        std::this_thread::sleep_for(100us);
+      }
+    });
+  }
+  for (int index = 0; index < 200; ++index) {
+    const Result<> written = database.write({&mutation, 1});
+    ASSERT_TRUE(written) << written.error().message;
+  }
 }
 
 // The parameter is the number of tables in level 0. RocksDB compacts 4 automatically.
