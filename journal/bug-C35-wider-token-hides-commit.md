@@ -27,13 +27,13 @@ Model-written. The model that fixed C34 found it.
 ## The rule
 
 Since [C73](bug-C73-conflict-skips-committed-round.md) and [C74](bug-C74-narrower-token-applies-again.md), `is_run_of_nested_token` decides. If two helpers have the same id and read keys, and one's token is wider than the other's, each skips the other's failures and is refused by its commit, in every keyspace that it reads outcomes from.
-That includes the helpers of 0.2.0 (`ReleasedHelpersRerunWithAWiderTokenAppliesNothing`).
+The helpers of 0.2.0 are refused by such a failure too (`ReleasedHelpersRerunWithAWiderTokenAppliesNothing`); see [C76](bug-C76-other-tokens-failure.md).
 
 A randomized run on real processes used 8 tokens and four runs per id, with conflicts, in sequence and concurrently. In 5,139 ids, every second commit was of one of the two kinds below.
 
 **What remains.** In both cases the rerun's requests equal those of a first run that must succeed.
 
-- The runs share no keyspace, because a token for one keyspace uses its id only there. The expected failures are `WiderTokensRerunInAnotherKeyspaceIsExpectedToApplyAgain` and `NarrowerTokensRerunInAnUnusedKeyspaceIsExpectedToApplyAgain`. Only a further read or write in every first run could join them; see the failed attempt.
+- The runs share no keyspace, because a token for one keyspace uses its id only there. The expected failures are `WiderTokensRerunInAnotherKeyspaceIsExpectedToApplyAgain` and `NarrowerTokensRerunInAnUnusedKeyspaceIsExpectedToApplyAgain`. 0.2.0's helper copies no failures, so each of its rounds counts, also in earlier runs (`RerunIsExpectedToMissAReleasedHelpersRoundsInAnotherKeyspace`). Only a further read or write in every first run could join them; see the failed attempt.
 - Neither token covers the other, and the rerun mutates a key outside the old prefixes, or one token has a single keyspace. The expected failure is `RerunOfATokenThatGainedAndLostAPrefixIsExpectedToApplyAgain`. Tokens have no lineage, so a refusal would also hit the two offices of `CommitOfAnOverlappingTokenIsNeitherClaimedNorHidden`.
 
 **Failed attempt.** Every round read its id in all keyspaces that its token may write, and counted a one-keyspace token's outcome with the same read keys. That refused the rerun.

@@ -11,6 +11,6 @@ Model-written. Found by a model that tested the fixes of C35, N8 and C67.
 **Rejected.** A free attempt whenever a probe selected its URL. That misses a live URL which is next in turn anyway. And an overloaded node answers probes but defers handshakes, so clients would add handshakes without a budget.
 
 **Tests.** `test_failover_to_the_url_that_answers_needs_no_retry_token` and "a new client finds the only URL that is not silent" fail without the fix. `ConcurrentFirstCallsFindTheOnlyReachableNodeWithAnEmptyBudget` checks C++.
-In `known/concurrent_calls_ignore_live_url`, on real processes, the failed calls fell from 40 of 60 to 0.
+In `regression.concurrent_calls_ignore_live_url`, on real processes, the failed calls fell from 40 of 60 to 0.
 
 **Cost.** None: such a call has no other attempt at a live node.

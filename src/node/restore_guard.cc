@@ -405,7 +405,12 @@ Verdict judge_unnumbered_round(const RestoreHistory& history, const RequestConte
       return &outcome;
     return failure;
   });
-  return verdict && *verdict == nullptr ? nested : verdict;
+  if (!verdict || *verdict != nullptr || *nested == nullptr) return verdict;
+  // A helper must not commit this round, and any other caller must not get another request's conflicts.
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "transactionId {} failed a condition {}, in another transaction or in an earlier run "
+                    "that may have committed a later round; this request applied nothing; check the records",
+                    quote_text(request.transaction_id()), kOtherTokenOrigin);
 }
 
 // Returns the failure for which a helper of release 0.2.0 would skip the round of `request`, or null.
@@ -417,8 +422,7 @@ const wire::StoredOutcome* find_unnumbered_failure(
     return is_committed(outcome) ? judge_resend(history, caller, request, plan, outcome) : nullptr;
   });
   if (!commit || *commit != nullptr) return nullptr;
-  const wire::StoredOutcome* failure = find_failed_condition(caller, request, chains);
-  return failure != nullptr ? failure : *nested;
+  return find_failed_condition(caller, request, chains);
 }
 
 // Whether a keyspace that `request` mutates has a commit that keeps it from running.

@@ -13,8 +13,8 @@ bool may_be_helper_round(const v1::CommitRequest& request);
 
 // The rule for replaced tokens: whether `outcome` is of a helper that read the keys of `plan`, and whose
 // token was wider or narrower than that of `caller`. It may then be of an earlier run, whatever either run
-// mutates, so its failure ends the round and its commit refuses it. Tokens of which neither covers the other
-// count as those of two offices, which may share an id.
+// mutates, so its commit refuses the round. Its failure ends a numbered round, and refuses any other. Tokens
+// of which neither covers the other count as those of two offices, which may share an id.
 bool is_run_of_nested_token(const RequestContext& caller, const wire::TransactionPlan& plan,
                             const wire::StoredOutcome& outcome);
 

@@ -439,13 +439,31 @@ TEST_F(HelperRoundTest, ReleasedHelpersRerunWithAWiderTokenAppliesNothing) {
       send_round(make_released_round({"north/a/issued"}, 2), office_a_).value().version();
   const Keys keys = {"north/a/issued", "north/fee"};
   for (int count = 0; count < 2; ++count) {
-    const Result<v1::CommitResponse> first = send_round(make_released_round(keys));
-    ASSERT_TRUE(first) << first.error().message;
-    EXPECT_EQ(first->outcome(), v1::OUTCOME_CONDITION_FAILED);
+    EXPECT_EQ(get_error_code(make_released_round(keys)), ErrorCode::kFailedPrecondition);
     EXPECT_EQ(get_error_code(make_released_round(keys, 2)), ErrorCode::kFailedPrecondition);
   }
   EXPECT_EQ(send_round(make_released_round({"north/a/issued"}, 2)).value().version(), version);
   EXPECT_EQ(cluster_.execution_count, 1);
+}
+
+TEST_F(HelperRoundTest, UnnumberedRequestNeverGetsTheFailureOfANestedToken) {
+  struct Sender {
+    v1::CommitRequest request;
+    Keys prefixes;
+  };
+  const Sender office = {omit_read_keyspaces(make_released_round({"north/a/issued"})), office_a_};
+  const Sender south = {make_released_round({"south/fee"}), {}};
+  const Sender north = {make_released_round({"north/fee"}), {}};
+  const RestoreModel::Copy empty = cluster_.create_copy();
+  for (const auto& [first, second] : {std::pair(office, south), {south, office}, {office, north}}) {
+    cluster_.roll_back(empty);
+    ASSERT_TRUE(send_round(add_conflict(first.request), first.prefixes));
+    for (int count = 0; count < 2; ++count)
+      EXPECT_EQ(get_error_code(second.request, second.prefixes), ErrorCode::kFailedPrecondition);
+    EXPECT_EQ(send_round(add_conflict(first.request), first.prefixes).value().outcome(),
+              v1::OUTCOME_CONDITION_FAILED);
+  }
+  EXPECT_EQ(cluster_.execution_count, 0);
 }
 
 TEST_F(HelperRoundTest, OnlyARestoreOfAMutatedKeyspaceMakesACommitUncertain) {
@@ -518,6 +536,16 @@ TEST_F(HelperRoundTest, ResendWithARoundIdIsExpectedToMissItsFailureAfterARelate
   GTEST_SKIP() << "expected failure: the resend of a failed request gets an error instead of its outcome";
 }
 
+// The second request equals the rerun of a helper of release 0.2.0, whose first run may commit round 2.
+TEST_F(HelperRoundTest, RequestWithARoundIdIsExpectedToBeRefusedAfterTheFailureOfANarrowerToken) {
+  const v1::CommitRequest failed = add_conflict(make_released_round({"north/a/issued"}));
+  ASSERT_TRUE(send_round(failed, {"north/a/", "south/a/"}));
+  const std::optional<ErrorCode> error_code = get_error_code(make_released_round({"south/fee"}));
+  ASSERT_EQ(send_round(failed, {"north/a/", "south/a/"}).value().outcome(), v1::OUTCOME_CONDITION_FAILED);
+  ASSERT_EQ(error_code, ErrorCode::kFailedPrecondition) << "the bug is fixed: require a commit";
+  GTEST_SKIP() << "expected failure: a request whose conditions hold gets failed_precondition";
+}
+
 TEST_F(HelperRoundTest, WiderTokensRerunInAnotherKeyspaceIsExpectedToApplyAgain) {
   v1::CommitRequest request = make_round(1, {"south/fee"});
   request.set_omits_condition_keyspaces(true);
@@ -530,6 +558,20 @@ TEST_F(HelperRoundTest, WiderTokensRerunInAnotherKeyspaceIsExpectedToApplyAgain)
 TEST_F(HelperRoundTest, NarrowerTokensRerunInAnUnusedKeyspaceIsExpectedToApplyAgain) {
   ASSERT_NE(send_round(make_round(1, {"north/fee"})).value().version(), 0);
   std::ignore = send_round(omit_read_keyspaces(make_round(1, {"south/fee"})), {"south/"});
+  ASSERT_EQ(cluster_.execution_count, 2) << "the bug is fixed: require 1";
+  GTEST_SKIP() << "expected failure: the rerun commits a second time";
+}
+
+// A client that reruns its own helper starts at the round that it has cached.
+TEST_F(HelperRoundTest, RerunIsExpectedToMissAReleasedHelpersRoundsInAnotherKeyspace) {
+  const auto make_fee_round = [](uint32_t number, const Keys& keys) {
+    v1::CommitRequest request = make_round(number, keys, "south/rate");
+    request.clear_round_number();
+    return request;
+  };
+  ASSERT_TRUE(send_round(add_conflict(make_fee_round(1, {"south/fee"}))));
+  ASSERT_NE(send_round(make_fee_round(2, {"north/fee"})).value().version(), 0);
+  std::ignore = send_round(omit_read_keyspaces(make_fee_round(1, {"north/fee"})), {"north/"});
   ASSERT_EQ(cluster_.execution_count, 2) << "the bug is fixed: require 1";
   GTEST_SKIP() << "expected failure: the rerun commits a second time";
 }

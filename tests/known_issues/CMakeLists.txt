@@ -15,13 +15,18 @@ foreach(line ${lines})
   endif()
 endforeach()
 
-# Regression tests of C72 to C74 and N32, which share the lab of the scripts above.
+# Regression tests of C72 to C75 and N32, which share the lab of the scripts above.
 foreach(name other_offices_failure_hides_commit reader_lookup_returns_wrong_outcome
-    conflict_skips_committed_round narrower_token_applies_again)
+    conflict_skips_committed_round narrower_token_applies_again concurrent_calls_ignore_live_url)
   add_test(NAME regression.${name} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known/${name}.py)
   set_tests_properties(regression.${name} PROPERTIES PROCESSORS 2 TIMEOUT 600)
 endforeach()
+
+# The regression test of C76's fixed case.
+add_test(NAME regression.unrelated_commit_gets_other_tokens_failure WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known/unrelated_commit_is_refused.py --allow-refusal)
+set_tests_properties(regression.unrelated_commit_gets_other_tokens_failure PROPERTIES PROCESSORS 2 TIMEOUT 600)
 
 # The regression test of B56.
 add_test(NAME regression.history_omits_changes_after_gap WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}

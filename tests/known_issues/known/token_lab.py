@@ -11,13 +11,18 @@ from twinstore import Add, Client, ClientConfig, TwinstoreError
 __all__ = ["IS_CONTROL", "Add", "Client", "ClientConfig", "Lab", "TwinstoreError", "run_script"]
 
 
-def create_client(lab: Lab, name: str, options: str) -> Client:
+def create_token(lab: Lab, name: str, options: str) -> str:
     token = lab.run_cli_command("token", "create", name, *options.split()).stdout.strip()
     assert token, f"token create {name} {options} failed"
     wait_until(
         lambda: all(lab.send_request(node, "GetStatus", {}, token=token).code == "ok" for node in lab.nodes),
         f"every node knows {name}",
     )
+    return token
+
+
+def create_client(lab: Lab, name: str, options: str) -> Client:
+    token = create_token(lab, name, options)
     return Client(dataclasses.replace(ClientConfig.read_file(lab.directory / "client.json"), token=token), timeout=20)
 
 
