@@ -224,6 +224,28 @@ Result<> check_single_sender(const RestoreHistory& history, const RequestContext
                     quote_text(chain.query.transaction_id), quote_text(chain.query.key));
 }
 
+// Fails if `answer`, the result of a lookup in `chain`, is another token's failure of a round that the
+// caller's helper has committed in that keyspace. A helper of release 0.2.0 would start another round.
+Result<> check_own_commit_visible(const RestoreHistory& history, const RequestContext& caller,
+                                  const OutcomeChain& chain, const wire::StoredOutcome* answer) {
+  if (answer == nullptr || is_committed(*answer) || may_be_sender(caller, *answer) ||
+      !is_round_id(chain.query.transaction_id))
+    return {};
+  for (const auto& [outcome, version] : chain.slots) {
+    if (is_committed(outcome) && outcome.has_helper() && may_be_sender(caller, outcome) &&
+        mutates_keyspace(outcome, chain.query.key) && covers_key(outcome, chain.query.key) &&
+        !history.is_reverted_for_all_keys(outcome)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "transactionId {} committed at version {} with this token's prefixes, and failed "
+                        "in another token's request that mutates {}; use the token that sent the "
+                        "request, and a key that it mutates",
+                        quote_text(chain.query.transaction_id), outcome.response().version(),
+                        quote_text(chain.query.key));
+    }
+  }
+  return {};
+}
+
 // Returns null if `chain` has no copy of `outcome`.
 auto* find_copy(auto& chain, const wire::StoredOutcome& outcome) {
   const auto slot = std::ranges::find_if(chain.slots, [&](const OutcomeChain::Slot& other) {
@@ -386,13 +408,20 @@ Verdict judge_unnumbered_round(const RestoreHistory& history, const RequestConte
   OutcomeChain lookup_chain = chains.front();
   remove_foreign_outcomes(caller, chains.front().query.key, lookup_chain);
   const Verdict lookup = judge_lookup(history, lookup_chain);
-  const bool lookup_hides_commits = lookup && *lookup != nullptr && !is_committed(**lookup);
+  // Another token may store a failure before the lookup runs. That cannot hide a commit that mutated the key,
+  // nor the caller's own; see check_own_commit_visible().
+  const auto is_stable_commit = [&](const wire::StoredOutcome* outcome) {
+    return outcome != nullptr && is_committed(*outcome) &&
+           (may_mutate_key(*outcome, lookup_chain.query.key) || may_be_sender(caller, *outcome));
+  };
+  const bool lookup_may_miss_commits = lookup && !is_stable_commit(*lookup);
   Verdict verdict = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
     if (!is_committed(outcome)) return nullptr;
-    Verdict commit = judge_resend(history, caller, request, plan, outcome);
-    if (is_already_exists(commit) && lookup_hides_commits)
+    Verdict commit = refuse_released_commit(request, chains, outcome,
+                                            judge_resend(history, caller, request, plan, outcome));
+    if (is_already_exists(commit) && lookup_may_miss_commits)
       return make_ambiguous_commit_error(request.transaction_id(), outcome, "with other keys");
-    return refuse_released_commit(request, chains, outcome, std::move(commit));
+    return commit;
   });
   if (!verdict || *verdict != nullptr) return verdict;
   if (!nested) return nested;
@@ -880,12 +909,16 @@ void RestoreGuard::get_transaction(RequestContext context, v1::GetTransactionReq
       [=, this, done = std::move(done)](Result<std::vector<OutcomeChain>> chains) {
         if (!chains) return done(tl::unexpected(chains.error()));
         *chains = combine_absences(std::move(*chains));
+        const OutcomeChain whole_chain = chains->front();
         remove_foreign_outcomes(context, query.key, chains->front());
         const Verdict verdict =
             check_outcomes_restored(query.transaction_id, query.key)
                 .and_then([&] { return check_single_sender(get_history(), context, chains->front()); })
                 .and_then([&] { return judge_lookup(get_history(), chains->front()); });
         if (!verdict) return done(tl::unexpected(verdict.error()));
+        if (const Result<> visible = check_own_commit_visible(get_history(), context, whole_chain, *verdict);
+            !visible)
+          return done(tl::unexpected(visible.error()));
         if (*verdict != nullptr) return report_whole_outcome(context, query.transaction_id, **verdict, done);
         v1::CommitResponse not_found;
         not_found.set_outcome(v1::OUTCOME_NOT_FOUND);

@@ -55,11 +55,14 @@ bool is_run_of_nested_token(const RequestContext& caller, const wire::Transactio
                                                   covers_prefixes(outcome.write_prefixes(), prefixes);
 }
 
+bool is_round_id(std::string_view transaction_id) {
+  const size_t separator = transaction_id.find_last_not_of("0123456789");
+  return separator != std::string_view::npos && separator + 1 < transaction_id.size() &&
+         transaction_id[separator] == '.';
+}
+
 bool may_be_helper_round(const v1::CommitRequest& request) {
-  const std::string& id = request.transaction_id();
-  const size_t separator = id.find_last_not_of("0123456789");
-  return request.resend_may_change_conditions() && separator != std::string::npos &&
-         separator + 1 < id.size() && id[separator] == '.';
+  return request.resend_may_change_conditions() && is_round_id(request.transaction_id());
 }
 
 std::vector<OutcomeQuery> list_lookup_only_queries(const ClusterMap& map, const RequestContext& caller,

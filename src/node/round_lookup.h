@@ -8,6 +8,9 @@
 
 namespace twinstore {
 
+// Whether `transaction_id` has the form "ID.N".
+bool is_round_id(std::string_view transaction_id);
+
 // Whether `request` may be a round of a transaction helper. Those of release 0.2.0 set no round_number.
 bool may_be_helper_round(const v1::CommitRequest& request);
 

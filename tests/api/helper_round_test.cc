@@ -63,6 +63,11 @@ class HelperRoundTest : public testing::Test {
     return result ? std::nullopt : std::optional(result.error().code);
   }
 
+  Result<v1::CommitResponse> look_up_first_round(const std::string& key, const Keys& prefixes) {
+    const google::protobuf::RepeatedPtrField<std::string> write_prefixes(prefixes.begin(), prefixes.end());
+    return cluster_.get_transaction("id.1", key, {.write_prefixes = &write_prefixes});
+  }
+
   // Removes the fields that release 0.2.0 did not store.
   void downgrade_outcomes() {
     cluster_.get_settings().clear_format4_sample_count();
@@ -157,8 +162,35 @@ TEST_F(HelperRoundTest, FailureOfAnEqualRequestDoesNotHideAReleasedHelpersCommit
 TEST_F(HelperRoundTest, ReleasedHelperIsRefusedForACommitThatItCannotLookUp) {
   ASSERT_TRUE(send_round(make_released_round({"north/fee"})));
   downgrade_outcomes();
-  EXPECT_EQ(get_error_code(make_released_round({"south/fee", "north/fee"})), ErrorCode::kAlreadyExists);
-  EXPECT_EQ(get_error_code(make_released_round({"south/fee"})), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(get_error_code(make_released_round({"north/fee", "south/fee"})), ErrorCode::kAlreadyExists);
+  for (const Keys& keys : {Keys{"south/fee"}, Keys{"south/fee", "north/fee"}})
+    EXPECT_EQ(get_error_code(make_released_round(keys)), ErrorCode::kFailedPrecondition);
+}
+
+// After kAlreadyExists, the helper's lookup would return any failure that is stored in north meanwhile.
+TEST_F(HelperRoundTest, ReleasedHelperIsRefusedForItsCommitInAnotherKeyspace) {
+  ASSERT_NE(send_round(make_released_round({"south/fee"})).value().version(), 0);
+  for (const Keys& keys : {Keys{"north/fee"}, Keys{"north/fee", "south/fee"}})
+    EXPECT_EQ(get_error_code(make_released_round(keys)), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(get_error_code(make_released_round({"south/fine", "north/fee"})), ErrorCode::kAlreadyExists);
+}
+
+TEST_F(HelperRoundTest, FailureBetweenAReleasedHelpersCommitAndLookupDoesNotHideItsCommit) {
+  const std::string key = "north/stock/plates";
+  const Timestamp version = send_round(make_released_round({"north/a/issued"}), office_a_).value().version();
+  ASSERT_EQ(get_error_code(make_released_round({key}), office_a_), ErrorCode::kAlreadyExists);
+  EXPECT_EQ(look_up_first_round(key, office_a_).value().version(), version);
+  // The lookup of another token prefers any outcome that mutated its key.
+  EXPECT_EQ(get_error_code(make_released_round({key})), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(get_error_code(make_released_round({"north/a/issued", key})), ErrorCode::kAlreadyExists);
+
+  ASSERT_TRUE(send_round(add_conflict(make_released_round({key, "north/b/issued"})), office_b_));
+  for (const Keys& prefixes : {office_b_, Keys{}})
+    EXPECT_EQ(look_up_first_round(key, prefixes).value().outcome(), v1::OUTCOME_CONDITION_FAILED);
+  EXPECT_EQ(look_up_first_round("north/a/issued", office_a_).value().version(), version);
+  const Result<v1::CommitResponse> lookup = look_up_first_round(key, office_a_);
+  ASSERT_FALSE(lookup);
+  EXPECT_EQ(lookup.error().code, ErrorCode::kFailedPrecondition);
 }
 
 TEST_F(HelperRoundTest, ReleasedFailureInAnUnreadKeyspaceDoesNotHideACommit) {
@@ -519,12 +551,11 @@ TEST_F(HelperRoundTest, RestoreOfOtherKeysIsExpectedToMakeACommitUncertain) {
   GTEST_SKIP() << "expected failure: the rerun of a committed round gets failed_precondition";
 }
 
-TEST_F(HelperRoundTest, ReleasedHelpersLookupIsExpectedToMissItsCommitInAnotherKeyspace) {
+TEST_F(HelperRoundTest, ReleasedHelpersCommitInAnotherKeyspaceIsExpectedToBeUncertain) {
   ASSERT_TRUE(send_round(make_released_round({"south/fee"})));
-  ASSERT_EQ(get_error_code(make_released_round({"north/fee"})), ErrorCode::kAlreadyExists);
-  const v1::Outcome outcome = cluster_.get_transaction("id.1", "north/fee").value().outcome();
-  ASSERT_NE(outcome, v1::OUTCOME_COMMITTED) << "the bug is fixed: require OUTCOME_COMMITTED";
-  GTEST_SKIP() << "expected failure: the lookup misses a commit in another keyspace";
+  ASSERT_EQ(get_error_code(make_released_round({"north/fee"})), ErrorCode::kFailedPrecondition)
+      << "the bug is fixed: require kAlreadyExists, and a lookup that returns the commit";
+  GTEST_SKIP() << "expected failure: the rerun of 0.2.0's helper gets failed_precondition";
 }
 
 TEST_F(HelperRoundTest, ResendWithARoundIdIsExpectedToMissItsFailureAfterARelatedCommit) {

@@ -68,12 +68,14 @@ class RestoreModel {
     return result;
   }
 
-  Result<v1::CommitResponse> get_transaction(const std::string& transaction_id, const std::string& key) {
+  Result<v1::CommitResponse> get_transaction(const std::string& transaction_id, const std::string& key,
+                                             const RequestContext& context = {}) {
     v1::GetTransactionRequest request;
     request.set_transaction_id(transaction_id);
     request.set_key(key);
     Result<v1::CommitResponse> result = make_error(ErrorCode::kInternal, "no reply");
-    guard_.get_transaction({}, request, [&](Result<v1::CommitResponse> reply) { result = std::move(reply); });
+    guard_.get_transaction(context, request,
+                           [&](Result<v1::CommitResponse> reply) { result = std::move(reply); });
     return result;
   }
 
@@ -265,6 +267,7 @@ class RestoreModel {
     outcome.set_request_hash(plan.request_hash());
     outcome.set_condition_mode(plan.condition_mode());
     if (context.write_prefixes != nullptr) *outcome.mutable_write_prefixes() = *context.write_prefixes;
+    if (!outcome.write_prefixes().empty()) outcome.set_mutated_keys(compute_mutated_keys_filter(request));
     if (plan.has_helper()) *outcome.mutable_helper() = plan.helper();
     if (std::ranges::count(request.conditions(), kStaleVersion, &v1::Condition::version) > 0) {
       outcome.mutable_response()->set_outcome(v1::OUTCOME_CONDITION_FAILED);

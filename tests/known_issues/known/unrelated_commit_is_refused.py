@@ -6,12 +6,11 @@ mutate different keyspaces. With --control the ids end in "-N". With --allow-ref
 
 import sys
 
-from known_lab import IS_CONTROL, Lab, Reply, make_add, run_script, wait_until
-from token_lab import create_token
+from known_lab import IS_CONTROL, Lab, make_add, run_script
+from token_lab import create_token, send_until_answered
 
 SEPARATOR = "-" if IS_CONTROL else "."
 EXPECTED_RESULTS = {"OUTCOME_COMMITTED"} | ({"failed_precondition"} if "--allow-refusal" in sys.argv else set())
-RETRYABLE_CODES = {"broken", "deadline_exceeded", "resource_exhausted", "unavailable", "unknown"}
 
 
 def check_commits() -> bool:
@@ -26,12 +25,7 @@ def check_commits() -> bool:
                 "conditions": [] if rate_version is None else [{"key": "north/rate", "version": str(rate_version)}],
                 "mutations": [make_add(key, 1)],
             }
-
-            def send_attempt() -> Reply | None:
-                reply = lab.send_request("north-01", "Commit", request, token=token)
-                return None if reply.code in RETRYABLE_CODES else reply
-
-            reply = wait_until(send_attempt, f"a reply to {request['transactionId']}")
+            reply = send_until_answered(lab, "Commit", request, token)
             print(f"{request['transactionId']}, {key}, condition {rate_version}: {reply}")
             return reply.body.get("outcome", reply.code)
 
