@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import dataclasses
+import itertools
 import os
 import socket
 import ssl
@@ -123,6 +124,21 @@ class ClientNetworkTest(LabTestCase):
         for live_index in (47, 1):
             client = self.create_client_with_silent_urls(live_index)
             self.assertEqual(client.get(["north/absent"], timeout=30)[0].version, 0)
+
+    def test_attempts_on_established_connections_fail_over_to_the_url_that_answers(self) -> None:
+        send_request = connection_pool.ConnectionPool.send_request
+        # Index 7 is `is_connecting`. It stays clear, as for a reused connection to a paused node.
+        self.enterContext(
+            mock.patch.object(
+                connection_pool.ConnectionPool,
+                "send_request",
+                lambda *arguments: send_request(*arguments[:7], threading.Event(), *arguments[8:]),
+            )
+        )
+        for token_count, live_index in itertools.product((20, 0), (47, 25)):
+            with mock.patch("twinstore.dispatcher.MAX_RETRY_TOKENS", token_count):
+                client = self.create_client_with_silent_urls(live_index)
+                self.assertEqual(client.get(["north/absent"], timeout=30)[0].version, 0)
 
     def test_calls_without_a_hedge_find_the_url_that_answers(self) -> None:
         self.enterContext(mock.patch("twinstore.dispatcher.MIN_HEDGE_DELAY_SECONDS", 60))

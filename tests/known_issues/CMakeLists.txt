@@ -15,10 +15,10 @@ foreach(line ${lines})
   endif()
 endforeach()
 
-# Regression tests of C72 to C75, C77 and N32, which share the lab of the scripts above.
+# Regression tests of C72 to C75, C77, C78 and N32, which share the lab of the scripts above.
 foreach(name other_offices_failure_hides_commit reader_lookup_returns_wrong_outcome
     conflict_skips_committed_round narrower_token_applies_again concurrent_calls_ignore_live_url
-    released_rerun_skips_commit_after_lookup)
+    released_rerun_skips_commit_after_lookup used_connection_prevents_probes)
   add_test(NAME regression.${name} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known/${name}.py)
   set_tests_properties(regression.${name} PROPERTIES PROCESSORS 2 TIMEOUT 600)

@@ -162,9 +162,14 @@ class Dispatcher:
             nonlocal progress_time
             progress_time = time.monotonic()
 
+        def lacks_handshakes() -> bool:
+            return all(attempt.is_connecting.is_set() for attempt in in_flight)
+
         def needs_probes() -> bool:
+            # An established connection may be silent too, and at these limits only failover can start an attempt.
+            is_at_limit = len(in_flight) >= MAX_ATTEMPTS_IN_FLIGHT or self._retry_tokens < 1
             # A busy node defers handshakes too.
-            return send_deadline == math.inf and all(attempt.is_connecting.is_set() for attempt in in_flight)
+            return send_deadline == math.inf and (is_at_limit or lacks_handshakes())
 
         def run_attempt(attempt: Attempt) -> None:
             path = f"/twinstore.v1.{method}"
@@ -185,10 +190,12 @@ class Dispatcher:
                 next_attempt_time = self._start_probes() + MIN_HEDGE_DELAY_SECONDS
             if now >= next_attempt_time:
                 attempt = self._select_node(in_flight, is_retry=bool(errors))
+                leaves_silent_urls = needs_probes() and self._is_only_live_attempt(attempt, in_flight)
                 # A probe may be answered only after the last attempt has started.
-                max_count = MAX_ATTEMPTS_IN_FLIGHT + (attempt.is_selected_by_probe and needs_probes())
+                follows_probe = attempt.is_selected_by_probe and needs_probes() and lacks_handshakes()
+                max_count = MAX_ATTEMPTS_IN_FLIGHT + (leaves_silent_urls or follows_probe)
                 # The budget never blocks failover: the first hedge, or one that leaves silent URLs for a live one.
-                is_failover = len(in_flight) < 2 or (needs_probes() and self._is_only_live_attempt(attempt, in_flight))
+                is_failover = len(in_flight) < 2 or leaves_silent_urls
                 if len(in_flight) < max_count and (is_failover or self._take_retry_token()):
                     in_flight.append(attempt)
                     WORKER_POOL.get_value().start_task(partial(run_attempt, in_flight[-1]))

@@ -157,9 +157,14 @@ export class Dispatcher {
           reject(combineErrors(errors, call.isReadOnly));
         }
       };
-      // A busy node defers handshakes too.
-      const needsProbes = (attempts: Attempt[]): boolean =>
-        sendDeadline === deadline && attempts.every(({ site, nodeIndex }) => this.agent.isConnecting(site.urls[nodeIndex]));
+      const lacksHandshakes = (attempts: Attempt[]): boolean =>
+        attempts.every(({ site, nodeIndex }) => this.agent.isConnecting(site.urls[nodeIndex]));
+      const needsProbes = (attempts: Attempt[]): boolean => {
+        // An established connection may be silent too, and at these limits only failover can start an attempt.
+        const isAtLimit = attempts.length >= maxAttemptsInFlight || this.retryTokens < 1;
+        // A busy node defers handshakes too.
+        return sendDeadline === deadline && (isAtLimit || lacksHandshakes(attempts));
+      };
       const handleFailure = (attempt: Attempt, reason: unknown): void => {
         if (cancellation.signal.aborted) return;
         inFlight.delete(attempt);
@@ -194,10 +199,12 @@ export class Dispatcher {
           if (probeWaitMs > 0) return scheduleAttempt(probeWaitMs);
         }
         const attempt = this.selectNode([...inFlight], errors.length > 0);
+        const leavesSilentUrls = needsProbes([...inFlight]) && this.isOnlyLiveAttempt(attempt, [...inFlight]);
         // A probe may be answered only after the last attempt has started.
-        const maxCount = maxAttemptsInFlight + (attempt.isSelectedByProbe && needsProbes([...inFlight]) ? 1 : 0);
+        const followsProbe = attempt.isSelectedByProbe && needsProbes([...inFlight]) && lacksHandshakes([...inFlight]);
+        const maxCount = maxAttemptsInFlight + (leavesSilentUrls || followsProbe ? 1 : 0);
         // The budget never blocks failover: the first hedge, or one that leaves silent URLs for a live one.
-        const isFailover = inFlight.size < 2 || (needsProbes([...inFlight]) && this.isOnlyLiveAttempt(attempt, [...inFlight]));
+        const isFailover = inFlight.size < 2 || leavesSilentUrls;
         if (inFlight.size < maxCount && (isFailover || this.takeRetryToken())) {
           inFlight.add(attempt);
           const onHeader = (headers: Headers): void => {

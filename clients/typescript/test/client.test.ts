@@ -16,6 +16,7 @@ import { createConnectTransport } from "@connectrpc/connect-node";
 
 import { type Call, Dispatcher } from "../src/dispatcher.js";
 import { createRefusal } from "../src/errors.js";
+import { HandshakeAgent } from "../src/handshake-agent.js";
 import {
   AdminService,
   Client,
@@ -150,6 +151,14 @@ void test("a new client finds the only URL that is not silent", async (context) 
     const north = south === sites.south ? sites.north : urls.slice(24);
     const dispatcher = new Dispatcher({ ...config, sites: { south, north }, home_site: "south" });
     Object.assign(dispatcher, { retryTokens: 0 });
+    context.after(() => dispatcher.close());
+    await dispatcher.dispatchCall({ send, timeoutMs: 30_000, isReadOnly: true, isIdempotent: true });
+  }
+  // No handshake is pending on a reused connection to a paused node.
+  context.mock.method(HandshakeAgent.prototype, "isConnecting", () => false);
+  for (const retryTokens of [20, 0]) {
+    const dispatcher = new Dispatcher({ ...config, sites, home_site: "south" });
+    Object.assign(dispatcher, { retryTokens });
     context.after(() => dispatcher.close());
     await dispatcher.dispatchCall({ send, timeoutMs: 30_000, isReadOnly: true, isIdempotent: true });
   }
