@@ -7,11 +7,12 @@ Model-written. Found by a model that fixed S30, by reading and with a unit test.
 **Cause.** The cells are checked through a read-only open, and then opened again for writing. In the MANIFEST's last block, RocksDB takes a wrong record length for a torn write.
 If only the second open read such a length, it ignored the remaining records, and wrote a new MANIFEST without their tables.
 
-**Fix.** Each block of a MANIFEST is read twice, with an eviction from the page cache in between. If the reads differ, the open fails before it changes anything.
+**Fix.** A MANIFEST is read twice, with an eviction from the page cache in between. If the reads differ, the open fails before it changes anything.
 
 **Failed attempt.** The first fix covered only the last block. A model that tested it flipped a record's type in an earlier block to that of a recycled log,
-where RocksDB also stops silently. That deleted 328 MB of tables.
+where RocksDB also stops silently. That deleted 328 MB of tables. The second fix evicted and reread each block, which discarded the kernel's readahead:
+another tester measured 3 GB of reads for a MANIFEST of 15 MiB. The whole file is now read at once.
 
 **Tests.** `BitFlipInTheLengthOfTheLastRecordLosesNoFlush` and `BitFlipInTheTypeOfAnEarlierRecordLosesNoFlush` fail without their fixes.
 
-**Cost.** Each open reads the MANIFEST, of at most about 16 MiB, twice.
+**Cost.** Each open reads the MANIFEST, of at most about 16 MiB, twice, and holds it in memory.

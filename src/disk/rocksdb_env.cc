@@ -50,7 +50,7 @@ IOStatus read_slice(const DiskFile& file, uint64_t offset, std::span<char> buffe
   return convert_result(size);
 }
 
-class SequentialFile : public rocksdb::FSSequentialFile {
+class SequentialFile final : public rocksdb::FSSequentialFile {
  public:
   explicit SequentialFile(std::unique_ptr<DiskFile> file) : file_(std::move(file)) {}
 
@@ -64,34 +64,50 @@ class SequentialFile : public rocksdb::FSSequentialFile {
     return IOStatus::OK();
   }
 
- protected:
-  [[nodiscard]] const DiskFile& get_file() const { return *file_; }
-  [[nodiscard]] uint64_t get_offset() const { return offset_; }
-
  private:
   std::unique_ptr<DiskFile> file_;
   uint64_t offset_ = 0;
 };
 
 // RocksDB takes a wrong record length or type for the end of a MANIFEST, before it checks the checksum. It
-// then ignores the remaining records, and deletes their tables. Two reads of each block must therefore agree.
-class ManifestFile final : public SequentialFile {
+// then ignores the remaining records, and deletes their tables. Two reads of the file must therefore agree.
+class ManifestFile final : public rocksdb::FSSequentialFile {
  public:
-  using SequentialFile::SequentialFile;
+  explicit ManifestFile(std::unique_ptr<DiskFile> file) : file_(std::move(file)) {}
 
-  IOStatus Read(size_t size, const IOOptions& options, Slice* result, char* scratch,
-                IODebugContext* context) override {
-    const uint64_t offset = get_offset();
-    IOStatus status = SequentialFile::Read(size, options, result, scratch, context);
-    if (!status.ok() || result->empty()) return status;
-    get_file().evict_pages(offset, 0);
-    std::string buffer(result->size(), '\0');
-    Slice repeated;
-    status = read_slice(get_file(), offset, buffer, &repeated);
-    if (!status.ok() || repeated == *result) return status;
-    return IOStatus::IOError(
-        fmt::format("two reads of {} at offset {} returned different bytes", get_file().get_path(), offset));
+  IOStatus Read(size_t size, const IOOptions&, Slice* result, char* scratch, IODebugContext*) override {
+    *result = Slice();
+    if (!contents_) {
+      if (IOStatus status = load_contents(); !status.ok()) return status;
+    }
+    *result = Slice(scratch, contents_->copy(scratch, size, std::min(offset_, contents_->size())));
+    offset_ += result->size();
+    return IOStatus::OK();
   }
+  IOStatus Skip(uint64_t size) override {
+    offset_ += size;
+    return IOStatus::OK();
+  }
+
+ private:
+  IOStatus load_contents() {
+    std::array<std::string, 2> copies;
+    for (std::string& copy : copies) {
+      file_->evict_pages(0, 0);
+      copy.resize(file_->get_size());
+      Slice slice;
+      if (IOStatus status = read_slice(*file_, 0, copy, &slice); !status.ok()) return status;
+      copy.resize(slice.size());
+    }
+    if (copies[0] != copies[1])
+      return IOStatus::IOError(fmt::format("two reads of {} returned different bytes", file_->get_path()));
+    contents_ = std::move(copies[0]);
+    return IOStatus::OK();
+  }
+
+  std::unique_ptr<DiskFile> file_;
+  std::optional<std::string> contents_;
+  size_t offset_ = 0;
 };
 
 // RocksDB 7.8 fails an assertion if IDENTITY is corrupt, but replaces an empty one. No data depends on it.

@@ -139,9 +139,9 @@ TEST(FullDiskDatabaseTest, WriteStopDoesNotFailAWrite) {
   const auto cells = std::make_shared<CellMap>();
   for (int index = 0; index < 300; ++index) (*cells)[fmt::format("r{}", index)] = std::string(2000, 'x');
   const CellMutation mutation = StoreBatch{.space = {1, 0}, .cells = cells};
-  std::vector<std::jthread> flushers;
-  for (int index = 0; index < 8; ++index) {
-    flushers.emplace_back([&](const std::stop_token& token) {
+  std::array<std::jthread, 8> flushers;
+  for (std::jthread& flusher : flushers) {
+    flusher = std::jthread([&](const std::stop_token& token) {
       while (!token.stop_requested()) {
         EXPECT_TRUE(database.flush());
         std::this_thread::sleep_for(100us);
