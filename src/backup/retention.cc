@@ -1,5 +1,6 @@
 #include "backup/retention.h"
 
+#include "backup/timeline.h"
 #include "common/restore_history.h"
 #include "common/runtime.h"
 
@@ -12,6 +13,35 @@ constexpr Duration kShortMarkerLifetime = 1h;
 
 bool is_abandoned(Timestamp begin_version, Timestamp current_version) {
   return begin_version + kMaxRestoreDuration / 1us <= current_version;
+}
+
+// `name` is the result of quarantining the object whose read failed with `read_error`.
+Result<> make_quarantine_error(const Error& read_error, const Result<std::string>& name) {
+  if (!name) return make_error(name.error().code, "{}; {}", read_error.message, name.error().message);
+  return make_error(ErrorCode::kDataLoss, "{}; it was renamed to {}", read_error.message, *name);
+}
+
+Result<> check_stop_token(const std::stop_token& stop) {
+  if (stop.stop_requested()) return make_error(ErrorCode::kAborted, "the verification was stopped");
+  return {};
+}
+
+Result<> verify_base_segments(const Repository& repository, const RepositoryBase& base,
+                              const std::stop_token& stop) {
+  const Result<std::optional<uint64_t>> end = find_base_segment_end(repository, base);
+  if (!end) return tl::unexpected(end.error());
+  if (!*end) {
+    return make_error(ErrorCode::kNotFound, "the segments of {} from {} on do not reach the base of {}",
+                      repository.get_location(), base.first_segment(), format_moment(base.version()));
+  }
+  uint64_t index = base.first_segment();
+  Result<> read = repository.read_segments(index, **end, [&](const wire::ChangeSegment&) {
+    ++index;
+    return check_stop_token(stop);
+  });
+  // A readable segment does not continue the one before it, and either may be the wrong one.
+  if (read || read.error().code != ErrorCode::kDataLoss || repository.read_segment(index)) return read;
+  return make_quarantine_error(read.error(), repository.quarantine_segment(index));
 }
 
 }  // namespace
@@ -74,7 +104,10 @@ Result<Timestamp> find_expiry_version(const Repository& repository, const wire::
     if (base.version() == 0 || base.version() > oldest_version) continue;
     const Result<bool> is_intact = repository.has_all_chunks(base);
     if (!is_intact) return tl::unexpected(is_intact.error());
-    if (*is_intact) return base.version();
+    if (!*is_intact) continue;
+    const Result<std::optional<uint64_t>> segment_end = find_base_segment_end(repository, base);
+    if (!segment_end) return tl::unexpected(segment_end.error());
+    if (*segment_end) return base.version();
   }
   return 0;
 }
@@ -83,16 +116,14 @@ Result<> verify_replacing_base(const Repository& repository, const wire::Reposit
                                Timestamp expiry_version, const std::stop_token& stop) {
   for (const RepositoryBase& base : catalog.bases()) {
     if (base.version() != expiry_version) continue;
+    if (Result<> verified = verify_base_segments(repository, base, stop); !verified) return verified;
     for (int partition = 0; partition < base.partitions_size(); ++partition) {
       for (uint64_t index = 0; index < base.partitions(partition).chunk_count(); ++index) {
-        if (stop.stop_requested()) return make_error(ErrorCode::kAborted, "the verification was stopped");
+        if (Result<> checked = check_stop_token(stop); !checked) return checked;
         const Result<wire::BaseChunk> chunk = repository.read_chunk(base, partition, index);
         if (chunk) continue;
         if (chunk.error().code != ErrorCode::kDataLoss) return tl::unexpected(chunk.error());
-        const Result<std::string> name = repository.quarantine_chunk(base, partition, index);
-        if (!name)
-          return make_error(name.error().code, "{}; {}", chunk.error().message, name.error().message);
-        return make_error(ErrorCode::kDataLoss, "{}; it was renamed to {}", chunk.error().message, *name);
+        return make_quarantine_error(chunk.error(), repository.quarantine_chunk(base, partition, index));
       }
     }
   }

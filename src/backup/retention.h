@@ -24,14 +24,14 @@ Timestamp get_short_marker_time(Timestamp current_version);
 // range, its cluster, and its marker's time as begin_version.
 Result<> remove_ended_markers(const Repository& repository, const v1::Restore& restore);
 
-// The version of the newest base up to `oldest_version` that has all its chunks, and so can replace the
-// earlier ones. Returns 0 if there is none to replace.
+// The version of the newest base up to `oldest_version` that has all its chunks and the segments up to its
+// version, and so can replace the earlier ones. Returns 0 if there is none to replace.
 Result<Timestamp> find_expiry_version(const Repository& repository, const wire::RepositoryCatalog& catalog,
                                       Timestamp oldest_version);
 
-// Authenticates every chunk of the base that expire_bases() would keep for `expiry_version`, which is a
-// result of find_expiry_version(). Fails with kDataLoss after it has quarantined a damaged chunk, which then
-// counts as lost. Fails with kAborted once `stop` is requested.
+// Authenticates the chunks and segments that restore `expiry_version`, which is a result of
+// find_expiry_version(). Fails with kDataLoss after it has quarantined a damaged one, which then counts as
+// lost. Fails with kAborted once `stop` is requested.
 Result<> verify_replacing_base(const Repository& repository, const wire::RepositoryCatalog& catalog,
                                Timestamp expiry_version, const std::stop_token& stop = {});
 

@@ -194,6 +194,23 @@ Result<> load_earlier_base(const Repository& repository, const Timeline& timelin
   return make_error(read_error.code, "{}; {}", read_error.message, loaded.error().message);
 }
 
+Result<std::optional<uint64_t>> find_base_segment_end(const Repository& repository,
+                                                      const RepositoryBase& base) {
+  const Result<IndexSet> segments = repository.list_segments(base.first_segment());
+  if (!segments) return tl::unexpected(segments.error());
+  const uint64_t end = segments->find_missing_index(base.first_segment());
+  const Result<uint64_t> last =
+      find_first_segment(repository, base.first_segment(), end, [&](const wire::ChangeSegment& segment) {
+        return segment.feed_segment() != base.feed_segment() || segment.complete_version() >= base.version();
+      });
+  if (!last) return tl::unexpected(last.error());
+  if (*last == end) return std::nullopt;
+  const Result<wire::ChangeSegment> segment = repository.read_segment(*last);
+  if (!segment && segment.error().code != ErrorCode::kDataLoss) return tl::unexpected(segment.error());
+  if (segment && segment->feed_segment() != base.feed_segment()) return std::nullopt;
+  return *last + 1;
+}
+
 Result<Timeline> find_timeline(const Repository& repository, Timestamp version) {
   const Result<std::vector<Timeline>> timelines = list_timelines(repository);
   if (!timelines) return tl::unexpected(timelines.error());

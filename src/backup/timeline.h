@@ -2,6 +2,7 @@
 
 // Which moments a repository can restore, and from which objects.
 
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -41,6 +42,11 @@ Result<> check_history_gaps(const Repository& repository, const std::vector<Time
 
 // list_timelines(), but each from its first base that has all its chunks. Fails if there is none.
 Result<std::vector<Timeline>> list_intact_timelines(const Repository& repository);
+
+// The index after the segments that the first moment of the complete `base` needs, or nullopt if one is
+// missing or its feed ends earlier. They may include damaged ones. It does not read the repository's catalog.
+Result<std::optional<uint64_t>> find_base_segment_end(const Repository& repository,
+                                                      const RepositoryBase& base);
 
 // The shortest timeline that has `version`. Its last_version is `version`.
 Result<Timeline> find_timeline(const Repository& repository, Timestamp version);

@@ -288,6 +288,7 @@ TEST_F(RepositoryTest, BaseThatLostAChunkIsNeitherPreferredNorListed) {
 TEST_F(RepositoryTest, BaseThatLostAChunkReplacesNoEarlierOne) {
   Repository repository = create_repository();
   ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4) && add_base(repository, 7));
+  add_segments(repository, 0, 9);
   const wire::RepositoryCatalog& catalog = repository.get_catalog();
   EXPECT_EQ(find_expiry_version(repository, catalog, 8), 7);
   ASSERT_TRUE(repository.remove_chunk(catalog.bases(2), 0, 0));
@@ -307,6 +308,40 @@ TEST_F(RepositoryTest, DamagedChunkOfAReplacingBaseCountsAsLost) {
   EXPECT_EQ(verified.error().code, ErrorCode::kDataLoss);
   EXPECT_EQ(find_expiry_version(repository, catalog, 6), 0);
   EXPECT_EQ(find_timeline(repository, 6).value().base->version(), 1);
+}
+
+TEST_F(RepositoryTest, ReplacingBaseNeedsExactlyTheSegmentsUpToItsVersion) {
+  for (const bool is_removed : {false, true}) {
+    for (uint64_t index = 2; index < 9; ++index) {
+      SCOPED_TRACE(fmt::format("segment {}, is_removed {}", index, is_removed));
+      fs::remove_all(location_);
+      Repository repository = create_repository();
+      ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4));
+      wire::RepositoryCatalog catalog = repository.get_catalog();
+      catalog.mutable_bases(1)->set_version(6);
+      ASSERT_TRUE(repository.write_catalog(catalog));
+      add_segments(repository, 0, 9);
+      if (is_removed) {
+        ASSERT_TRUE(repository.remove_segment(index));
+      } else {
+        fs::resize_file(location_ / fmt::format("changes-000000/{:010}", index), 1);
+      }
+      const bool is_needed = index >= 4 && index <= 6;
+      EXPECT_EQ(verify_replacing_base(repository, catalog, 6).has_value(), !is_needed);
+      EXPECT_EQ(find_expiry_version(repository, catalog, 8), is_needed ? 0 : 6);
+    }
+  }
+}
+
+TEST_F(RepositoryTest, BaseWhoseFeedEndsBeforeItsVersionReplacesNoEarlierOne) {
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4));
+  add_segments(repository, 0, 4);
+  wire::ChangeSegment segment;
+  segment.set_feed_segment(4);
+  segment.set_complete_version(9);
+  ASSERT_TRUE(repository.create_segment(4, segment));
+  EXPECT_EQ(find_expiry_version(repository, repository.get_catalog(), 9), 0);
 }
 
 TEST_F(RepositoryTest, RestoreContinuesFromAnEarlierBaseAfterADamagedChunk) {
