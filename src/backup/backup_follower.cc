@@ -366,10 +366,16 @@ class BackupFollower {
     return written;
   }
 
+  Result<v1::ListRestoresResponse> list_restores() {
+    auto list = client_.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(),
+                                                             options_.call_options);
+    if (list) listed_restores_ = list->restores();
+    return list;
+  }
+
   // Fails with kAborted if the feed has expired, or if the cluster's restores are those of another history.
   Result<> write_segment() {
-    const auto list = client_.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(),
-                                                                   options_.call_options);
+    const Result<v1::ListRestoresResponse> list = list_restores();
     if (!list) return tl::unexpected(list.error());
     if (segment_index_ != pending_.feed_segment() && has_lost_restore(pending_.restores(), list->restores()))
       return make_error(ErrorCode::kAborted, "the cluster has been rolled back to before a restore");
@@ -511,8 +517,9 @@ class BackupFollower {
   [[nodiscard]] Result<Timestamp> compute_retained_version() const {
     const Timestamp retention = options_.retention / 1us;
     const Timestamp end = get_retention_end();
-    const Timestamp oldest_version = get_retained_version(repository_.get_catalog(), pending_.restores(),
-                                                          end - std::min(end, retention), end);
+    Timestamp oldest_version = end - std::min(end, retention);
+    for (const RestoreList* restores : {&pending_.restores(), &listed_restores_})
+      oldest_version = get_retained_version(repository_.get_catalog(), *restores, oldest_version, end);
     return read_marked_version(repository_, oldest_version, end);
   }
 
@@ -521,13 +528,20 @@ class BackupFollower {
     // Without a usable base, retention counts from the newest moment that an earlier base restores.
     if (restorable_version_ == 0) restorable_version_ = find_last_intact_version();
     const wire::RepositoryCatalog& catalog = repository_.get_catalog();
-    const Result<Timestamp> expiry_version = compute_retained_version().and_then(
+    // A full directory takes no marker, so only the cluster has a record of a new restore.
+    const auto fetch_retained_version = [&] {
+      return list_restores().and_then([&](const auto&) { return compute_retained_version(); });
+    };
+    const Result<Timestamp> expiry_version = fetch_retained_version().and_then(
         [&](Timestamp version) { return find_expiry_version(repository_, catalog, version); });
     if (!expiry_version) return tl::unexpected(expiry_version.error());
     if (*expiry_version != verified_version_ && verify_replacing_base(repository_, catalog, *expiry_version))
       verified_version_ = *expiry_version;
-    return expire_in_full_location(repository_, *expiry_version == verified_version_ ? *expiry_version : 0,
-                                   get_retention_end());
+    // A restore may have begun during the verification.
+    return fetch_retained_version().and_then([&](Timestamp retained_version) {
+      const bool can_expire = *expiry_version == verified_version_ && *expiry_version <= retained_version;
+      return expire_in_full_location(repository_, can_expire ? *expiry_version : 0, get_retention_end());
+    });
   }
 
   // It runs apart from check_objects(), because a large base takes hours to read.
@@ -600,6 +614,8 @@ class BackupFollower {
   size_t pending_bytes_ = 0;
   // That of an earlier segment, which later pages may validate.
   std::optional<RestoreListing> unvalidated_listing_;
+  // The latest result of list_restores(). `pending_` has only a validated one, which may be much older.
+  RestoreList listed_restores_;
   uint64_t segment_index_ = 0;
   // See ObjectCheck.
   uint64_t first_usable_segment_ = 0;
