@@ -32,18 +32,28 @@ class JobUndo {
       : client_(client), repository_(repository), options_(options), handle_key_(handle_key) {}
 
   Result<> run() {
-    const Result<std::vector<Timeline>> timelines = list_timelines(repository_);
+    Result<std::vector<Timeline>> timelines = list_timelines(repository_);
     if (!timelines) return tl::unexpected(timelines.error());
+    prepend_lost_timeline(*timelines);
     for (size_t index = timelines->size() - 1; index > 0; --index) {
       if (Result<> checked = check_gap((*timelines)[index - 1], *(*timelines)[index].base); !checked)
         return checked;
     }
-    Timeline timeline = shorten_timeline(repository_, timelines->back(), options_.after_version);
+    // The job's scope must not depend on lost chunks, and find_job_keys() reads none.
+    Timeline timeline = timelines->back();
+    timeline.damaged_bases.clear();
+    timeline = shorten_timeline(repository_, std::move(timeline), options_.after_version);
     // The segments of the base after a gap also hold some changes from before its version.
     const bool skips_gap = timelines->size() > 1 && timeline.base == timelines->back().base &&
                            options_.after_version >= timeline.base->version();
-    Result<> undone = find_job_keys(timeline, skips_gap ? timeline.base->version() : 0).and_then([&] {
-      return load_history(shorten_timeline(repository_, timeline, job_.after_version));
+    Timestamp after_version = skips_gap ? timeline.base->version() : 0;
+    // After a lost segment, no timeline may have the base that options_.after_version selects.
+    for (const RepositoryBase& base : repository_.get_catalog().bases()) {
+      if (base.version() > timeline.base->version() && base.version() <= options_.after_version)
+        after_version = std::max(after_version, base.version());
+    }
+    Result<> undone = find_job_keys(timeline, after_version).and_then([&] {
+      return load_history(shorten_timeline(repository_, timelines->back(), job_.after_version));
     });
     while (undone && !keys_.empty()) undone = complete_history().and_then([&] { return run_pass(); });
     if (!undone && last_commit_version_ != 0) undone.error().code = ErrorCode::kUnknown;
@@ -65,6 +75,18 @@ class JobUndo {
     // The next pass checks that no other write came between the plan and the commit.
     bool is_committed = false;
   };
+
+  // If the oldest complete base is in no timeline, adds one without segments, so that a gap follows that
+  // base.
+  void prepend_lost_timeline(std::vector<Timeline>& timelines) const {
+    const RepositoryBase& oldest = *std::ranges::find_if(
+        repository_.get_catalog().bases(), [](const RepositoryBase& base) { return base.version() != 0; });
+    if (&oldest == timelines.front().base) return;
+    Timeline& lost = *timelines.emplace(timelines.begin());
+    lost.base = &oldest;
+    lost.segment_end = oldest.first_segment();
+    lost.last_version = oldest.version();
+  }
 
   // Changes are missing between `earlier` and `base`. Fails unless the job is known to have begun later.
   Result<> check_gap(const Timeline& earlier, const RepositoryBase& base) {
