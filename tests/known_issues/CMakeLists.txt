@@ -41,6 +41,20 @@ foreach(resource blocks inodes)
   set_tests_properties(regression.full_directory_blocks_follower.${resource} PROPERTIES PROCESSORS 2 TIMEOUT 600)
 endforeach()
 
+# The regression tests of B59 and B60.
+foreach(name retention_ignores_damaged_segment full_directory_expires_restored_moment)
+  add_test(NAME regression.${name} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known/${name}.py)
+  set_tests_properties(regression.${name} PROPERTIES PROCESSORS 2 TIMEOUT 600)
+endforeach()
+
+# The regression tests of B61.
+foreach(object chunk selected-segment first-segment)
+  add_test(NAME regression.lost_object_changes_undo_scope.${object} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known/lost_object_changes_undo_scope.py --${object})
+  set_tests_properties(regression.lost_object_changes_undo_scope.${object} PROPERTIES PROCESSORS 2 TIMEOUT 600)
+endforeach()
+
 # The regression test of B43's fixed case needs the programs of 0.2.0.
 if(DEFINED ENV{TWINSTORE_RELEASED_BIN})
   add_test(NAME released.moment_in_released_restore WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
