@@ -13,7 +13,8 @@ The map records each former copy with a revision (`former_copies`, which replace
 **Failed attempt.** The first fix forgot the recorded copy when a rolled-back disk reported an older one. A model that tested it got 10 of 100 records from `accept-loss`.
 The recorded copy now takes precedence (`AcceptLossWaitsForARetainedCopyOnARolledBackDisk`, seen failing), and that script restores all 100.
 
-**Limits.** The guard, like that for listed copies, does not know a failure that the controller has yet to detect. `declare-lost` cannot list the copy of a disk that has not returned since the members failed.
+**Limits.** After a rollback the wait ends only with `declare-lost`, even if the later data returns, and the evidence then denies a full copy that the salvage restores, as in P44.
+The guard, like that for listed copies, does not know a failure that the controller has yet to detect. `declare-lost` cannot list the copy of a disk that has not returned since the members failed.
 
 **Cost.** While such a volume waits, a dead disk must be declared lost before it is replaced or removed. An emptied or repaired disk that had a full stale copy needs `declare-lost` before `accept-loss`.
 

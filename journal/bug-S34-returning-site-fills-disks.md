@@ -12,7 +12,7 @@ and a paged scan keeps its pin for 60 s after its last page (S28). Live writes t
 The reclaimer keeps a ticket for each generation, and goes on searching the others. Single reads still pin the whole disk while they run.
 
 **Tests.** `SnapshotKeepsOnlyTheValuesOfItsGeneration` fails without the fix. It and two other cases of `ReclaimerPinTest` fail if the reclaimer ignores pins.
-`storage/returning_site_fills_disks` passes in 3 of 3 runs, with North healthy within 12 s, and so does its control.
+`storage/returning_site_fills_disks` passes in 3 of 3 runs, with North healthy within 12 s, and so does its control. CTest does not run it, because its disks come within a few percent of full even without scans.
 
 **Cost.** While a scan is open, the reclaimer searches and flushes as often as without one.
 

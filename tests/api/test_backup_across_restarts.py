@@ -2,12 +2,15 @@
 
 import signal
 import subprocess
+import time
 import unittest
 
 from backup_test_case import WAIT_TIMEOUT_SECONDS, BackupTestCase, wait_until
 from twinstore import Put
 
 NODES = ("north-01", "north-02", "south-01", "south-02")
+# kInitialSnapshotLease, for which a copy may keep a snapshot that it has replayed from its log.
+INITIAL_LEASE_SECONDS = 15
 
 
 class BackupAcrossRestartsTest(BackupTestCase):
@@ -31,6 +34,7 @@ class BackupAcrossRestartsTest(BackupTestCase):
             for node in NODES:
                 self.run_lab("fault", action, f"node:{node}")
         wait_until(self.is_healthy, "the cluster is healthy")
+        time.sleep(INITIAL_LEASE_SECONDS + 1)
         process.send_signal(signal.SIGCONT)
 
         _, errors = process.communicate(timeout=WAIT_TIMEOUT_SECONDS)

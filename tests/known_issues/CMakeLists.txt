@@ -29,6 +29,11 @@ add_test(NAME regression.unrelated_commit_gets_other_tokens_failure WORKING_DIRE
   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known/unrelated_commit_is_refused.py --allow-refusal)
 set_tests_properties(regression.unrelated_commit_gets_other_tokens_failure PROPERTIES PROCESSORS 2 TIMEOUT 600)
 
+# The regression test of S28's fixed case.
+add_test(NAME regression.finished_scan_delays_space_return WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/transactions/finished_scan_delays_space_return.py)
+set_tests_properties(regression.finished_scan_delays_space_return PROPERTIES PROCESSORS 2 TIMEOUT 600)
+
 # The regression test of B56.
 add_test(NAME regression.history_omits_changes_after_gap WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known/history_omits_changes_after_gap.py)
