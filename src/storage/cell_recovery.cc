@@ -21,10 +21,10 @@ std::string get_replacement_directory(const Disk& disk) { return get_cell_direct
 
 bool is_data_loss(const auto& result) { return !result && result.error().code == ErrorCode::kDataLoss; }
 
-// Omits the checksum that RocksDB computed, which varies if a block returns other wrong bytes in each read.
+// Omits the checksums in RocksDB's message, which vary if a block returns other wrong bytes in each read.
 std::string identify_damage(const Error& error) {
-  static const std::regex computed_checksum("computed = [0-9]+");
-  return std::regex_replace(error.message, computed_checksum, "");
+  static const std::regex checksum_field("(stored|computed|type) = [0-9]+");
+  return std::regex_replace(error.message, checksum_field, "");
 }
 
 // Returns kDataLoss only if two calls of `attempt` find the same damage. Different damage is kUnavailable.

@@ -19,10 +19,11 @@ std::atomic<int64_t> remaining_read_count = -1;
 // Of that bit's byte in the read. The middle byte is used if the read is shorter.
 std::atomic<ssize_t> flipped_offset = SSIZE_MAX;
 std::atomic<char> flipped_mask = 0x40;
-// Each read of `kUnstableOffset` in the file with this inode returns another wrong byte there.
+// Each read of [unstable_offset, unstable_end) in the file with this inode returns other wrong bytes.
 std::atomic<ino_t> unstable_inode = 0;
 std::atomic<int> unstable_read_count = 0;
-constexpr off_t kUnstableOffset = 6000;
+std::atomic<off_t> unstable_offset = 0;
+std::atomic<off_t> unstable_end = 0;
 
 }  // namespace
 
@@ -34,9 +35,13 @@ extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset
   if (count > 0 && remaining_read_count-- == 0)
     static_cast<char*>(buffer)[flipped_offset < count ? flipped_offset.load() : count / 2] ^= flipped_mask;
   struct stat attributes{};
-  if (unstable_inode != 0 && offset <= kUnstableOffset && kUnstableOffset < offset + count &&
-      fstat(descriptor, &attributes) == 0 && attributes.st_ino == unstable_inode)
-    static_cast<uint8_t*>(buffer)[kUnstableOffset - offset] ^= 1 + (unstable_read_count++ % 255);
+  if (unstable_inode == 0 || fstat(descriptor, &attributes) != 0 || attributes.st_ino != unstable_inode)
+    return count;
+  const off_t start = std::max<off_t>(offset, unstable_offset);
+  const off_t end = std::min<off_t>(offset + count, unstable_end);
+  const int mask = start < end ? 1 + (unstable_read_count++ % 255) : 0;
+  for (off_t position = start; position < end; ++position)
+    static_cast<uint8_t*>(buffer)[position - offset] ^= mask;
   return count;
 }
 
@@ -188,31 +193,54 @@ TEST_F(TransientManifestReadTest, BitFlipInTheTypeOfAnEarlierRecordLosesNoFlush)
 
 class UnstableBlockTest : public TransientReadTest {
  protected:
-  void SetUp() override {}
+  // Each volume has one table.
+  void SetUp() override {
+    ASSERT_TRUE(database_.open(CellOpenMode::kCreate));
+    for (const VolumeId volume : {1, 2}) {
+      const CellMutation batch = StoreBatch{
+          .space = {volume, 0}, .cells = std::make_shared<CellMap>(create_cells(volume)), .header = "header"};
+      ASSERT_TRUE(database_.write({&batch, 1}));
+      ASSERT_TRUE(database_.flush());
+    }
+    database_.close();
+    ASSERT_EQ(stat(find_files(database_.get_directory(), ".sst").at(1).c_str(), &table_), 0);
+  }
+
+  // Returns the error of an open while that range of volume 2's table is unstable.
+  Error open_unstable_cells(off_t offset, off_t size) {
+    unstable_offset = offset;
+    unstable_end = offset + size;
+    unstable_inode = table_.st_ino;
+    const auto opened = open_cells(database_, CellOpenMode::kExisting, {.verify_checksums = true});
+    database_.close();
+    TWINSTORE_CHECK(!opened);
+    return opened.error();
+  }
+
+  Disk disk_{original_.get_path(), DiskMode::kModelledSsd, false};
+  CellDatabase database_{disk_, original_.get_path() / "cells", options_};
+  struct stat table_{};
 };
 
 TEST_F(UnstableBlockTest, BlockWithOtherWrongBytesInEachReadIsDamage) {
-  Disk disk(original_.get_path(), DiskMode::kModelledSsd, false);
-  CellDatabase database(disk, original_.get_path() / "cells", options_);
-  ASSERT_TRUE(database.open(CellOpenMode::kCreate));
-  for (const VolumeId volume : {1, 2}) {
-    const CellMutation batch = StoreBatch{
-        .space = {volume, 0}, .cells = std::make_shared<CellMap>(create_cells(volume)), .header = "header"};
-    ASSERT_TRUE(database.write({&batch, 1}));
-    ASSERT_TRUE(database.flush());
-  }
-  database.close();
-  struct stat attributes{};
-  ASSERT_EQ(stat(find_files(database.get_directory(), ".sst").at(1).c_str(), &attributes), 0);
-  unstable_inode = attributes.st_ino;
-
-  const auto opened = open_cells(database, CellOpenMode::kExisting, {.verify_checksums = true});
-  ASSERT_FALSE(opened);
-  EXPECT_EQ(opened.error().code, ErrorCode::kDataLoss) << opened.error().message;
-  database.close();
-  ASSERT_NO_FATAL_FAILURE(replace_cells(disk));
+  const Error error = open_unstable_cells(6000, 1);
+  EXPECT_EQ(error.code, ErrorCode::kDataLoss) << error.message;
+  ASSERT_NO_FATAL_FAILURE(replace_cells(disk_));
   unstable_inode = 0;
-  EXPECT_THAT(list_intact_volumes(disk), testing::ElementsAre(1));
+  EXPECT_THAT(list_intact_volumes(disk_), testing::ElementsAre(1));
+}
+
+TEST_F(UnstableBlockTest, SectorWithABlocksTrailerIsDamage) {
+  const Error error = open_unstable_cells(5000, 4096);
+  EXPECT_EQ(error.code, ErrorCode::kDataLoss) << error.message;
+}
+
+// Known issue S36: the error names the footer's version as it was read.
+TEST_F(UnstableBlockTest, UnstableFooterIsExpectedToPreventTheRepair) {
+  constexpr off_t kVersionAndMagicBytes = 12;
+  const Error error = open_unstable_cells(table_.st_size - kVersionAndMagicBytes, 4);
+  ASSERT_EQ(error.code, ErrorCode::kUnavailable) << "the bug is fixed: require kDataLoss";
+  GTEST_SKIP() << "expected failure: " << error.message;
 }
 
 INSTANTIATE_TEST_SUITE_P(IsResumed, TransientReadTest, testing::Bool());
