@@ -227,10 +227,8 @@ Result<> check_single_sender(const RestoreHistory& history, const RequestContext
 // Fails if `answer`, the result of a lookup in `chain`, is another token's failure of a round that the
 // caller's helper has committed in that keyspace. A helper of release 0.2.0 would start another round.
 Result<> check_own_commit_visible(const RestoreHistory& history, const RequestContext& caller,
-                                  const OutcomeChain& chain, const wire::StoredOutcome* answer) {
-  if (answer == nullptr || is_committed(*answer) || may_be_sender(caller, *answer) ||
-      !is_round_id(chain.query.transaction_id))
-    return {};
+                                  const OutcomeChain& chain, const wire::StoredOutcome& answer) {
+  if (is_committed(answer) || may_be_sender(caller, answer)) return {};
   for (const auto& [outcome, version] : chain.slots) {
     if (is_committed(outcome) && outcome.has_helper() && may_be_sender(caller, outcome) &&
         mutates_keyspace(outcome, chain.query.key) && covers_key(outcome, chain.query.key) &&
@@ -244,6 +242,68 @@ Result<> check_own_commit_visible(const RestoreHistory& history, const RequestCo
     }
   }
   return {};
+}
+
+// Fails if `answer`, the result of a lookup in `chain`, is another token's commit of a round of which the
+// caller's helper has its own outcome. A helper of release 0.2.0 would report that commit as its own.
+Result<> check_own_round_visible(const RestoreHistory& history, const RequestContext& caller,
+                                 const OutcomeChain& chain, const wire::StoredOutcome& answer) {
+  // Release 0.2.0 stored no prefixes, so its commit may be the caller's.
+  if (!is_committed(answer) || may_be_sender(caller, answer) || has_unknown_read_keys(answer)) return {};
+  for (const auto& [outcome, version] : chain.slots) {
+    if (outcome.has_helper() && may_be_sender(caller, outcome) && !has_same_sender(outcome, answer) &&
+        (is_failed_condition(outcome) || mutates_keyspace(outcome, chain.query.key)) &&
+        !(is_committed(outcome) && history.is_reverted_for_all_keys(outcome))) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "transactionId {} has an outcome with this token's prefixes, and committed in "
+                        "another token's request that mutates {}; use the token that sent the request, "
+                        "and a key that it mutates",
+                        quote_text(chain.query.transaction_id), quote_text(chain.query.key));
+    }
+  }
+  return {};
+}
+
+// Fails if `answer`, the result of a lookup in `chain`, is the caller's failure of a round in which a
+// narrower token's helper has mutated the key. The caller's token may have replaced that one, and a helper of
+// release 0.2.0 would start another round.
+Result<> check_narrower_commit_visible(const RestoreHistory& history, const RequestContext& caller,
+                                       const OutcomeChain& chain, const wire::StoredOutcome& answer) {
+  if (is_committed(answer) || !may_be_sender(caller, answer)) return {};
+  const std::string& key = chain.query.key;
+  for (const auto& [outcome, version] : chain.slots) {
+    const bool is_narrower =
+        !outcome.write_prefixes().empty() && !is_own_outcome(caller, outcome) &&
+        std::ranges::all_of(outcome.write_prefixes(), std::bind_front(covers_key, std::cref(answer)));
+    if (is_narrower && is_committed(outcome) && outcome.has_helper() && mutates_keyspace(outcome, key) &&
+        covers_key(outcome, key) && may_mutate_key(outcome, key) &&
+        !history.is_reverted_for_all_keys(outcome)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "transactionId {} failed with this token's prefixes, and committed at version {} in "
+                        "a narrower token's request that mutates {}; use a key that only one of the "
+                        "requests mutates",
+                        quote_text(chain.query.transaction_id), outcome.response().version(),
+                        quote_text(key));
+    }
+  }
+  return {};
+}
+
+// Fails if a helper of release 0.2.0 could misinterpret `answer`, the result of a lookup in `chain`.
+Result<> check_round_lookup(const RestoreHistory& history, const RequestContext& caller,
+                            const OutcomeChain& chain, const wire::StoredOutcome* answer) {
+  if (answer == nullptr || !is_round_id(chain.query.transaction_id)) return {};
+  return check_own_commit_visible(history, caller, chain, *answer)
+      .and_then([&] { return check_own_round_visible(history, caller, chain, *answer); })
+      .and_then([&] { return check_narrower_commit_visible(history, caller, chain, *answer); });
+}
+
+// Whether check_round_lookup() refuses a lookup by `caller` in `whole_chain`.
+bool is_round_lookup_refused(const RestoreHistory& history, const RequestContext& caller,
+                             const OutcomeChain& whole_chain) {
+  OutcomeChain chain = whole_chain;
+  remove_foreign_outcomes(caller, chain.query.key, chain);
+  return !check_round_lookup(history, caller, whole_chain, judge_lookup(history, chain).value_or(nullptr));
 }
 
 // Returns null if `chain` has no copy of `outcome`.
@@ -402,19 +462,22 @@ Verdict judge_resend(const RestoreHistory& history, const RequestContext& caller
 
 // Judges a `request` that may be from a helper of release 0.2.0. After kAlreadyExists, that calls
 // GetTransaction with its first mutation's key. It starts another round if either call returns a failure.
+// `whole_chain` is the first of `chains` with its unrelated outcomes, which that lookup also reads.
 Verdict judge_unnumbered_round(const RestoreHistory& history, const RequestContext& caller,
                                const v1::CommitRequest& request, const wire::TransactionPlan& plan,
-                               const std::vector<OutcomeChain>& chains, const Verdict& nested) {
+                               const std::vector<OutcomeChain>& chains, const OutcomeChain& whole_chain,
+                               const Verdict& nested) {
+  const bool is_lookup_refused = is_round_lookup_refused(history, caller, whole_chain);
   OutcomeChain lookup_chain = chains.front();
   remove_foreign_outcomes(caller, chains.front().query.key, lookup_chain);
   const Verdict lookup = judge_lookup(history, lookup_chain);
-  // Another token may store a failure before the lookup runs. That cannot hide a commit that mutated the key,
-  // nor the caller's own; see check_own_commit_visible().
+  // Another request may store an outcome before the lookup runs. That cannot hide a commit that mutated the
+  // key, nor the caller's own; see check_round_lookup().
   const auto is_stable_commit = [&](const wire::StoredOutcome* outcome) {
-    return outcome != nullptr && is_committed(*outcome) &&
+    return outcome != nullptr && is_committed(*outcome) && !is_foreign_outcome(caller, request, *outcome) &&
            (may_mutate_key(*outcome, lookup_chain.query.key) || may_be_sender(caller, *outcome));
   };
-  const bool lookup_may_miss_commits = lookup && !is_stable_commit(*lookup);
+  const bool lookup_may_miss_commits = is_lookup_refused || (lookup && !is_stable_commit(*lookup));
   Verdict verdict = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
     if (!is_committed(outcome)) return nullptr;
     Verdict commit = refuse_released_commit(request, chains, outcome,
@@ -426,10 +489,12 @@ Verdict judge_unnumbered_round(const RestoreHistory& history, const RequestConte
   if (!verdict || *verdict != nullptr) return verdict;
   if (!nested) return nested;
   const bool can_look_up_failure =
-      find_failed_condition(caller, request, std::span(&lookup_chain, 1)) != nullptr;
+      !is_lookup_refused && find_failed_condition(caller, request, std::span(&lookup_chain, 1)) != nullptr;
   verdict = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
     Verdict failure = judge_resend(history, caller, request, plan, outcome);
-    if (is_already_exists(failure) && !can_look_up_failure && find_copy(lookup_chain, outcome) == nullptr &&
+    if (is_already_exists(failure) && !can_look_up_failure &&
+        (find_copy(lookup_chain, outcome) == nullptr ||
+         (is_lookup_refused && has_same_read_keys(plan, outcome))) &&
         (is_failed_condition(outcome) || is_own_outcome(caller, outcome)))
       return &outcome;
     return failure;
@@ -483,10 +548,11 @@ std::vector<OutcomeChain> hide_released_lookup_outcomes(std::vector<OutcomeChain
 
 Verdict judge_commit(const RestoreHistory& history, const RequestContext& caller,
                      const v1::CommitRequest& request, const wire::TransactionPlan& plan,
-                     const std::vector<OutcomeChain>& chains, const Verdict& nested) {
+                     const std::vector<OutcomeChain>& chains, const OutcomeChain& whole_chain,
+                     const Verdict& nested) {
   if (request.round_number() != 0) return judge_round(history, caller, request, plan, chains, nested);
   if (may_be_helper_round(request))
-    return judge_unnumbered_round(history, caller, request, plan, chains, nested);
+    return judge_unnumbered_round(history, caller, request, plan, chains, whole_chain, nested);
   return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) {
     return judge_resend(history, caller, request, plan, outcome);
   });
@@ -806,8 +872,8 @@ void RestoreGuard::resolve_used_id(const CommitPointer& pending) {
             pending->earlier_commit_error
                 ? tl::unexpected(*pending->earlier_commit_error)
                 : judge_nested_tokens(get_history(), pending->context, pending->request, plan, combined);
-        const Verdict verdict =
-            judge_commit(get_history(), pending->context, pending->request, plan, related, nested);
+        const Verdict verdict = judge_commit(get_history(), pending->context, pending->request, plan, related,
+                                             combined.front(), nested);
         if (!verdict && !is_already_exists(verdict) && !pending->has_later_commit.has_value() &&
             related.back().query.is_lookup_only && !pending->request.mutations().empty() &&
             find_failed_condition(pending->context, pending->request, related) != nullptr)
@@ -916,7 +982,7 @@ void RestoreGuard::get_transaction(RequestContext context, v1::GetTransactionReq
                 .and_then([&] { return check_single_sender(get_history(), context, chains->front()); })
                 .and_then([&] { return judge_lookup(get_history(), chains->front()); });
         if (!verdict) return done(tl::unexpected(verdict.error()));
-        if (const Result<> visible = check_own_commit_visible(get_history(), context, whole_chain, *verdict);
+        if (const Result<> visible = check_round_lookup(get_history(), context, whole_chain, *verdict);
             !visible)
           return done(tl::unexpected(visible.error()));
         if (*verdict != nullptr) return report_whole_outcome(context, query.transaction_id, **verdict, done);

@@ -68,6 +68,11 @@ class HelperRoundTest : public testing::Test {
     return cluster_.get_transaction("id.1", key, {.write_prefixes = &write_prefixes});
   }
 
+  std::optional<ErrorCode> get_lookup_error_code(const std::string& key, const Keys& prefixes) {
+    const Result<v1::CommitResponse> result = look_up_first_round(key, prefixes);
+    return result ? std::nullopt : std::optional(result.error().code);
+  }
+
   // Removes the fields that release 0.2.0 did not store.
   void downgrade_outcomes() {
     cluster_.get_settings().clear_format4_sample_count();
@@ -191,6 +196,63 @@ TEST_F(HelperRoundTest, FailureBetweenAReleasedHelpersCommitAndLookupDoesNotHide
   const Result<v1::CommitResponse> lookup = look_up_first_round(key, office_a_);
   ASSERT_FALSE(lookup);
   EXPECT_EQ(lookup.error().code, ErrorCode::kFailedPrecondition);
+}
+
+TEST_F(HelperRoundTest, ReleasedHelpersFailedRoundIsNotReportedAsAnotherOfficesCommit) {
+  const std::string key = "north/stock/plates";
+  const v1::CommitRequest rerun = make_released_round({key, "north/a/issued"});
+  ASSERT_TRUE(send_round(add_conflict(make_released_round({"north/a/issued"})), office_a_));
+  ASSERT_EQ(get_error_code(rerun, office_a_), ErrorCode::kAlreadyExists);
+  const Timestamp version =
+      send_round(make_round(1, {key, "north/b/issued"}, "north/b/rate"), office_b_).value().version();
+  ASSERT_NE(version, 0);
+  EXPECT_EQ(get_lookup_error_code(key, office_a_), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(look_up_first_round(key, office_b_).value().version(), version);
+  EXPECT_EQ(look_up_first_round("north/a/issued", office_a_).value().outcome(), v1::OUTCOME_CONDITION_FAILED);
+  EXPECT_EQ(send_round(rerun, office_a_).value_or(v1::CommitResponse()).outcome(),
+            v1::OUTCOME_CONDITION_FAILED);
+  EXPECT_NE(send_round(make_released_round({key, "north/a/issued"}, 2), office_a_).value().version(), 0);
+}
+
+TEST_F(HelperRoundTest, ReleasedHelpersCommitIsNotReportedWithAnotherOfficesVersion) {
+  const std::string key = "north/stock/plates";
+  const v1::CommitRequest rerun = make_released_round({key, "north/a/issued"});
+  const Timestamp version = send_round(make_released_round({"north/a/issued"}), office_a_).value().version();
+  ASSERT_EQ(get_error_code(rerun, office_a_), ErrorCode::kAlreadyExists);
+  ASSERT_NE(send_round(make_released_round({key, "north/b/issued"}), office_b_).value().version(), 0);
+  EXPECT_EQ(get_lookup_error_code(key, office_a_), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(look_up_first_round("north/a/issued", office_a_).value().version(), version);
+  const Result<v1::CommitResponse> result = send_round(rerun, office_a_);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kFailedPrecondition);
+  EXPECT_NE(result.error().message.find(std::to_string(version)), std::string::npos)
+      << result.error().message;
+}
+
+TEST_F(HelperRoundTest, ReleasedHelperWithAWiderTokenDoesNotGetAnotherOfficesVersion) {
+  const std::string key = "north/stock/plates";
+  ASSERT_NE(send_round(make_released_round({"north/a/issued"}), office_a_).value().version(), 0);
+  ASSERT_NE(send_round(make_released_round({key, "north/b/issued"}), office_b_).value().version(), 0);
+  EXPECT_EQ(
+      get_error_code(make_released_round({key, "north/a/issued"}), {"north/stock/", "north/a/", "north/c/"}),
+      ErrorCode::kFailedPrecondition);
+}
+
+TEST_F(HelperRoundTest, OwnFailureBeforeAReleasedHelpersLookupDoesNotHideANarrowerTokensCommit) {
+  const std::string key = "north/a/issued";
+  const Timestamp version = send_round(make_released_round({key}), office_a_).value().version();
+  const v1::CommitRequest rerun = make_released_round({key, "north/a/fee"});
+  ASSERT_EQ(get_error_code(rerun), ErrorCode::kAlreadyExists);
+  v1::CommitRequest unrelated = add_conflict(make_round(1, {key, "north/total"}, "north/rate"));
+  unrelated.clear_round_number();
+  ASSERT_EQ(send_round(unrelated).value().outcome(), v1::OUTCOME_CONDITION_FAILED);
+  EXPECT_EQ(get_lookup_error_code(key, {}), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(get_error_code(rerun), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(look_up_first_round(key, office_a_).value().version(), version);
+  EXPECT_EQ(look_up_first_round("north/total", {}).value().outcome(), v1::OUTCOME_CONDITION_FAILED);
+  // A rerun of the unrelated helper must reach round 2 without the lookup.
+  unrelated.mutable_mutations(0)->mutable_put()->set_integer(2);
+  EXPECT_EQ(send_round(unrelated).value().outcome(), v1::OUTCOME_CONDITION_FAILED);
 }
 
 TEST_F(HelperRoundTest, ReleasedFailureInAnUnreadKeyspaceDoesNotHideACommit) {
