@@ -21,7 +21,7 @@ def check_calls() -> bool:
         failed_counts = []
         # A client may select the live URL first by chance.
         for _ in range(3):
-            with Client(dataclasses.replace(config, sites=sites), timeout=20) as client:
+            with Client(dataclasses.replace(config, sites=sites)) as client:
                 futures = [executor.submit(client.get, ["north/absent"]) for _ in range(CALL_COUNT)]
                 failed_counts.append(sum(future.exception() is not None for future in futures))
         print(f"failed calls of {CALL_COUNT}: {failed_counts}")
