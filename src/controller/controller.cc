@@ -377,13 +377,15 @@ void Controller::transfer_leadership_if_due() {
 
 v1::GetStatusResponse Controller::get_status(const v1::GetStatusRequest& request) const {
   const Time now = runtime_.now();
+  const PeerId active = is_active() ? options_.id : peers_.find_active_controller(now);
   StatusEvidence evidence{.live_controllers = peers_.get_versions(now),
                           .voting_controllers = peers_.get_voting_controllers(now),
                           .heard_controllers = peers_.get_heard_controllers(now),
                           .duplicate_peers = transport_.list_duplicate_peers(),
-                          .active_controller = is_active() ? options_.id : peers_.find_active_controller(now),
+                          .active_controller = active,
                           .has_map_conflict = follower_.has_conflict() || writer_.has_conflict(),
-                          .is_map_unconfirmed = !writer_.is_map_confirmed(),
+                          // A controller that hears no active one may have just become isolated.
+                          .is_map_unconfirmed = active == 0 || !writer_.is_map_confirmed(),
                           .degraded_durations = degradation_.get_durations()};
   if (can_vote()) evidence.voting_controllers.insert(options_.id);
   for (const auto& [id, node] : get_map().get_nodes()) {

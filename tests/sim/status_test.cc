@@ -103,6 +103,28 @@ TEST_F(ServiceStatusTest, ClientDoesNotAcceptTheStatusOfAnIsolatedSite) {
   EXPECT_EQ(status.counters().reporting_node_count(), 3);
 }
 
+TEST_F(ServiceStatusTest, NewlyIsolatedSiteDoesNotConfirmItsStatus) {
+  start_cluster(1);
+  std::vector<PeerId> majority = get_cluster().list_peers(kSouth);
+  majority.push_back(kWitness);
+  cut(get_cluster().list_peers(kNorth), majority);
+  Client& client = get_cluster().add_client(kNorth, get_cluster().list_nodes(kNorth));
+  std::vector<v1::GetStatusResponse> statuses;
+  for (int index = 0; index < 80; ++index) {
+    client.call_admin<v1::GetStatusResponse>("GetStatus", v1::GetStatusRequest(), {},
+                                             [&](const Result<v1::GetStatusResponse>& status) {
+                                               if (status) statuses.push_back(*status);
+                                             });
+    run_for(50ms);
+  }
+  run_for(5s);
+  std::erase_if(statuses, [](const v1::GetStatusResponse& status) {
+    return !testing::Value(status.findings(), has_code("NO_CONTROLLER_QUORUM"));
+  });
+  ASSERT_FALSE(statuses.empty());
+  EXPECT_EQ(std::ranges::count(statuses, false, &v1::GetStatusResponse::is_map_unconfirmed), 0);
+}
+
 TEST_F(ServiceStatusTest, IsolatedSiteDoesNotListOutdatedTokens) {
   start_cluster(1);
   std::vector<PeerId> majority = get_cluster().list_peers(kSouth);
