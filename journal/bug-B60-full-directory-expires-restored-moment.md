@@ -13,3 +13,5 @@ Model-written. Found by a model that tested the fixes of B55 to B58.
 **Test.** `regression.full_directory_expires_restored_moment` covers the follower's start. The backlog case was checked by hand, with 300 volumes and a killed restore.
 
 **Cost.** Freeing a full directory needs a controller, as writing a segment does.
+
+A reviewer found the deterministic script less strict than the finder's, so that runs too, as `regression.backlog_expires_restored_moment`.

@@ -53,6 +53,11 @@ foreach(name retention_ignores_damaged_segment full_directory_expires_restored_m
   set_tests_properties(regression.${name} PROPERTIES PROCESSORS 2 TIMEOUT 600)
 endforeach()
 
+# B60 after a feed backlog. Its set-up fails, with exit code 2, if a command ends before its SIGKILL.
+add_test(NAME regression.backlog_expires_restored_moment WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known/backlog_expires_restored_moment.py)
+set_tests_properties(regression.backlog_expires_restored_moment PROPERTIES SKIP_RETURN_CODE 2 PROCESSORS 2 TIMEOUT 600)
+
 # The regression tests of B61.
 foreach(object chunk selected-segment first-segment)
   add_test(NAME regression.lost_object_changes_undo_scope.${object} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
