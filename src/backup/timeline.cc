@@ -34,6 +34,18 @@ Result<uint64_t> find_first_segment(const Repository& repository, uint64_t first
   });
 }
 
+// The index of the first undamaged segment in [first, end) that satisfies `is_reached`, or `end`. Unlike
+// find_first_segment(), it reads every segment before that one, and none after it.
+Result<uint64_t> scan_segments(const Repository& repository, uint64_t first, uint64_t end,
+                               const std::function<bool(const wire::ChangeSegment&)>& is_reached) {
+  for (uint64_t index = first; index < end; ++index) {
+    const Result<wire::ChangeSegment> segment = repository.read_segment(index);
+    if (!segment && segment.error().code != ErrorCode::kDataLoss) return tl::unexpected(segment.error());
+    if (segment && is_reached(*segment)) return index;
+  }
+  return end;
+}
+
 Result<std::set<const RepositoryBase*>> find_damaged_bases(const Repository& repository) {
   std::set<const RepositoryBase*> damaged_bases;
   for (const RepositoryBase& base : repository.get_catalog().bases()) {
@@ -199,10 +211,12 @@ Result<std::optional<uint64_t>> find_base_segment_end(const Repository& reposito
   const Result<IndexSet> segments = repository.list_segments(base.first_segment());
   if (!segments) return tl::unexpected(segments.error());
   const uint64_t end = segments->find_missing_index(base.first_segment());
-  const Result<uint64_t> last =
-      find_first_segment(repository, base.first_segment(), end, [&](const wire::ChangeSegment& segment) {
-        return segment.feed_segment() != base.feed_segment() || segment.complete_version() >= base.version();
-      });
+  const auto is_reached = [&](const wire::ChangeSegment& segment) {
+    return segment.feed_segment() != base.feed_segment() || segment.complete_version() >= base.version();
+  };
+  Result<uint64_t> last = find_first_segment(repository, base.first_segment(), end, is_reached);
+  // The binary search also reads segments that `base` does not need.
+  if (!last) last = scan_segments(repository, base.first_segment(), end, is_reached);
   if (!last) return tl::unexpected(last.error());
   if (*last == end) return std::nullopt;
   const Result<wire::ChangeSegment> segment = repository.read_segment(*last);

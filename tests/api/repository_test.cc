@@ -333,6 +333,32 @@ TEST_F(RepositoryTest, ReplacingBaseNeedsExactlyTheSegmentsUpToItsVersion) {
   }
 }
 
+TEST_F(RepositoryTest, UnreadableSegmentPreventsExpiryOnlyIfTheReplacingBaseNeedsIt) {
+  for (uint64_t index = 2; index < 16; ++index) {
+    SCOPED_TRACE(fmt::format("segment {}", index));
+    fs::remove_all(location_);
+    Repository repository = create_repository();
+    ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4));
+    wire::RepositoryCatalog catalog = repository.get_catalog();
+    catalog.mutable_bases(1)->set_version(6);
+    ASSERT_TRUE(repository.write_catalog(catalog));
+    add_segments(repository, 0, 16);
+    // Reading a directory fails with EISDIR. Mode 000 would not fail for root.
+    const fs::path path = location_ / fmt::format("changes-000000/{:010}", index);
+    fs::remove(path);
+    fs::create_directory(path);
+    ASSERT_EQ(repository.list_segments(0).value().find_missing_index(0), 16);
+    const Result<wire::ChangeSegment> segment = repository.read_segment(index);
+    ASSERT_FALSE(segment);
+    ASSERT_EQ(segment.error().code, ErrorCode::kInternal);
+    const bool is_needed = index >= 4 && index <= 6;
+    EXPECT_EQ(verify_replacing_base(repository, catalog, 6).has_value(), !is_needed);
+    if (!is_needed) {
+      EXPECT_EQ(find_expiry_version(repository, catalog, 15), 6);
+    }
+  }
+}
+
 TEST_F(RepositoryTest, BaseWhoseFeedEndsBeforeItsVersionReplacesNoEarlierOne) {
   Repository repository = create_repository();
   ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4));
