@@ -439,6 +439,32 @@ TEST_F(RepositoryTest, LostChunkOfACheckedBaseIsExpectedToRestoreADiscardedWrite
   GTEST_SKIP() << "expected failure: the restore has a write that the feed's history lacks";
 }
 
+// Known issue B64. Like the follower, it counts retention from the end of the last intact timeline.
+TEST_F(RepositoryTest, DamagedSegmentIsExpectedToExpireAMomentOfTheRetentionPeriod) {
+  constexpr Timestamp kRetentionMicros = 4;
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4));
+  add_segments(repository, 0, 9);
+  fs::resize_file(location_ / "changes-000000/0000000006", 1);
+  const auto is_restorable = [&](Timestamp version) {
+    return open_moment_source(repository, version, {}, directory_.get_path())
+        .and_then([](const RestoreSource& source) {
+          return source.read_records([](const v1::Record&) { return Result<>(); });
+        })
+        .has_value();
+  };
+  // The newest restorable version is 5, so the retention period starts at version 1.
+  for (Timestamp version = 1; version < 9; ++version) ASSERT_EQ(is_restorable(version), version <= 5);
+  const Timestamp end = list_intact_timelines(repository).value().back().last_version;
+  const Timestamp expiry_version =
+      find_expiry_version(repository, repository.get_catalog(), end - kRetentionMicros).value();
+  if (verify_replacing_base(repository, repository.get_catalog(), expiry_version)) {
+    ASSERT_TRUE(expire_in_full_location(repository, expiry_version, end));
+  }
+  ASSERT_FALSE(is_restorable(2)) << "the bug is fixed: require that version 2 is restorable";
+  GTEST_SKIP() << "expected failure: retention deleted version 2, which is in the retention period";
+}
+
 TEST_F(RepositoryTest, QuarantineAcceptsAnExistingCopyOnlyIfItIsEqual) {
   const Repository repository = create_repository();
   const auto quarantine_truncated_segment = [&] {
