@@ -264,6 +264,19 @@ Result<> check_own_round_visible(const RestoreHistory& history, const RequestCon
   return {};
 }
 
+// Whether the commit with `outcome` is reverted for all keys that its token could write in its keyspaces.
+bool is_reverted_for_write_prefixes(const RestoreHistory& history, const wire::StoredOutcome& outcome) {
+  if (outcome.write_prefixes().empty()) return history.is_reverted_for_all_keys(outcome);
+  return std::ranges::all_of(outcome.write_prefixes(), [&](const std::string& prefix) {
+    if (!mutates_keyspace(outcome, prefix)) return true;
+    // has_state_for_all_keys() checks only the bounds of restores and keyspaces, which `prefix` need not be.
+    return history.get_write_state(outcome, prefix, std::nullopt) == WriteState::kReverted &&
+           history.has_state_for_all_keys(
+               outcome, WriteState::kReverted,
+               std::bind_front(&KeyRange::contains, KeyRange::from_prefix(prefix)));
+  });
+}
+
 // Fails if `answer`, the result of a lookup in `chain`, is the caller's failure of a round in which a
 // narrower token's helper has mutated the key. The caller's token may have replaced that one, and a helper of
 // release 0.2.0 would start another round.
@@ -277,7 +290,7 @@ Result<> check_narrower_commit_visible(const RestoreHistory& history, const Requ
         std::ranges::all_of(outcome.write_prefixes(), std::bind_front(covers_key, std::cref(answer)));
     if (is_narrower && is_committed(outcome) && outcome.has_helper() && mutates_keyspace(outcome, key) &&
         covers_key(outcome, key) && may_mutate_key(outcome, key) &&
-        !history.is_reverted_for_all_keys(outcome)) {
+        !is_reverted_for_write_prefixes(history, outcome)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "transactionId {} failed with this token's prefixes, and committed at version {} in "
                         "a narrower token's request that mutates {}; use a key that only one of the "

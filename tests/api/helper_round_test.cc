@@ -255,6 +255,31 @@ TEST_F(HelperRoundTest, OwnFailureBeforeAReleasedHelpersLookupDoesNotHideANarrow
   EXPECT_EQ(send_round(unrelated).value().outcome(), v1::OUTCOME_CONDITION_FAILED);
 }
 
+TEST_F(HelperRoundTest, RevertedCommitOfANarrowerTokenDoesNotRefuseALookup) {
+  const std::string key = "north/a/issued";
+  const RestoreModel::Copy empty = cluster_.create_copy();
+  for (const std::string prefix : {"north/a/", "north/"}) {
+    SCOPED_TRACE(prefix);
+    cluster_.roll_back(empty);
+    const RestoreModel::Backup backup = cluster_.create_backup();
+    ASSERT_NE(send_round(make_round(1, {key}), {"north/a/"}).value().version(), 0);
+    cluster_.restore_backup(backup, prefix);
+    ASSERT_EQ(send_round(add_conflict(make_round(1, {key}))).value().outcome(), v1::OUTCOME_CONDITION_FAILED);
+    EXPECT_EQ(look_up_first_round(key, {}).value_or(v1::CommitResponse()).outcome(),
+              v1::OUTCOME_CONDITION_FAILED);
+  }
+}
+
+TEST_F(HelperRoundTest, PartlyRevertedCommitOfANarrowerTokenRefusesALookup) {
+  const std::string key = "north/a/issued";
+  const RestoreModel::Backup backup = cluster_.create_backup();
+  ASSERT_NE(send_round(make_released_round({key, "north/stock/plates"}), office_a_).value().version(), 0);
+  const v1::CommitRequest unrelated = add_conflict(make_round(1, {key, "north/total"}, "north/rate"));
+  ASSERT_EQ(send_round(unrelated).value().outcome(), v1::OUTCOME_CONDITION_FAILED);
+  cluster_.restore_backup(backup, "north/a/");
+  EXPECT_EQ(get_lookup_error_code(key, {}), ErrorCode::kFailedPrecondition);
+}
+
 TEST_F(HelperRoundTest, ReleasedFailureInAnUnreadKeyspaceDoesNotHideACommit) {
   for (const uint32_t number : {1, 2})
     ASSERT_TRUE(send_round(add_conflict(make_round(number, {"south/fee"}, "south/payer"))));
@@ -587,6 +612,18 @@ TEST_F(HelperRoundTest, LookupByAThirdTokenDoesNotChooseBetweenTwoRequests) {
 }
 
 // The remaining tests show known issues.
+
+// Known issue C83. An outcome does not list its mutated keys.
+TEST_F(HelperRoundTest, CommitRevertedUnderOnePrefixOfItsTokenIsExpectedToRefuseALookup) {
+  const std::string key = "north/a/issued";
+  const RestoreModel::Backup backup = cluster_.create_backup();
+  ASSERT_NE(send_round(make_round(1, {key}), office_a_).value().version(), 0);
+  cluster_.restore_backup(backup, "north/a/");
+  ASSERT_EQ(send_round(add_conflict(make_round(1, {key}))).value().outcome(), v1::OUTCOME_CONDITION_FAILED);
+  ASSERT_EQ(get_lookup_error_code(key, {}), ErrorCode::kFailedPrecondition)
+      << "the bug is fixed: require the failed condition";
+  GTEST_SKIP() << "expected failure: the lookup of a failed round gets failed_precondition";
+}
 
 TEST_F(HelperRoundTest, ReleasedCommitInAnotherKeyspaceIsExpectedToBeUncertain) {
   ASSERT_TRUE(send_round(make_round(1, {"north/fee"})));
