@@ -9,7 +9,7 @@ A's rerun, whose first mutation had that key, raised `already_exists` with B's v
 `judge_unnumbered_round` predicted the lookup from a chain in which B's commit was hidden, and accepted any commit as its result. B can also commit between the two calls.
 
 **Fix.** `check_own_round_visible` refuses a lookup that would return another token's commit of a round for which the caller's helper has an outcome.
-`Commit` evaluates the same check on the whole chain. If the lookup would be refused, it returns the helper's failed condition directly, or `failed_precondition` with the version of the caller's commit.
+`Commit` evaluates the same check on the whole chain. If the lookup would be refused, it returns the helper's failed condition directly, or `failed_precondition` with the version of a commit; see [C84](bug-C84-rerun-names-other-offices-version.md) for which one.
 It also answers `failed_precondition` if the lookup would return a commit whose token could not have sent the request.
 
 **Tests.** `ReleasedHelpersFailedRoundIsNotReportedAsAnotherOfficesCommit`, `ReleasedHelpersCommitIsNotReportedWithAnotherOfficesVersion` and `ReleasedHelperWithAWiderTokenDoesNotGetAnotherOfficesVersion` in `HelperRoundTest`. All fail without the fix.

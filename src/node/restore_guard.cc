@@ -173,20 +173,26 @@ std::vector<OutcomeChain> hide_commits_of_failed_round(const RequestContext& cal
 }
 
 // Combines the verdicts on all outcomes in `chains`: a commit in effect comes before a refusal of a commit,
-// that before a stored failure, and that before another request's use of the id.
+// that before a stored failure, and that before another request's use of the id. Among errors of equal rank,
+// it chooses the outcome with the highest `get_priority`, if that is set.
 Verdict choose_verdict(std::span<const OutcomeChain> chains,
-                       const std::function<Verdict(const wire::StoredOutcome&)>& judge_outcome) {
+                       const std::function<Verdict(const wire::StoredOutcome&)>& judge_outcome,
+                       const std::function<int(const wire::StoredOutcome&)>& get_priority = nullptr) {
   const auto get_rank = [](const Verdict& verdict) {
     if (!verdict) return verdict.error().code == ErrorCode::kAlreadyExists ? 1 : 3;
     if (*verdict == nullptr) return 0;
     return is_committed(**verdict) ? 4 : 2;
   };
   Verdict best = nullptr;
+  std::pair best_rank(get_rank(best), 0);
   for (const OutcomeChain& chain : chains) {
     for (const OutcomeChain::Slot& slot : std::views::reverse(chain.slots)) {
       if (is_placeholder(slot.outcome)) continue;
-      if (Verdict verdict = judge_outcome(slot.outcome); get_rank(verdict) > get_rank(best))
-        best = std::move(verdict);
+      Verdict verdict = judge_outcome(slot.outcome);
+      const std::pair rank(get_rank(verdict), !verdict && get_priority ? get_priority(slot.outcome) : 0);
+      if (rank <= best_rank) continue;
+      best = std::move(verdict);
+      best_rank = rank;
     }
   }
   return best;
@@ -432,17 +438,27 @@ const wire::StoredOutcome* find_failed_condition(const RequestContext& caller,
   });
 }
 
+// Orders commits by how likely each is of an earlier run of the helper that sent `plan`.
+int get_commit_priority(const RequestContext& caller, const wire::TransactionPlan& plan,
+                        const wire::StoredOutcome& outcome) {
+  if (may_be_sender(caller, outcome)) return 2;
+  return has_same_read_keys(plan, outcome) ? 1 : 0;
+}
+
 // Judges the outcomes under the id of a transaction helper's `request`. `nested` is the result of
 // judge_nested_tokens().
 Verdict judge_round(const RestoreHistory& history, const RequestContext& caller,
                     const v1::CommitRequest& request, const wire::TransactionPlan& plan,
                     const std::vector<OutcomeChain>& chains, const Verdict& nested) {
   // After a failure the helper starts another round, so any commit that is not reverted comes first.
-  Verdict verdict = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
-    if (!is_committed(outcome) || is_foreign_outcome(caller, request, outcome)) return nullptr;
-    return refuse_released_commit(request, chains, outcome,
-                                  judge_helper_commit(history, request, plan, outcome));
-  });
+  Verdict verdict = choose_verdict(
+      chains,
+      [&](const wire::StoredOutcome& outcome) -> Verdict {
+        if (!is_committed(outcome) || is_foreign_outcome(caller, request, outcome)) return nullptr;
+        return refuse_released_commit(request, chains, outcome,
+                                      judge_helper_commit(history, request, plan, outcome));
+      },
+      std::bind_front(get_commit_priority, std::cref(caller), std::cref(plan)));
   if (!verdict || *verdict != nullptr) return verdict;
   if (!nested) return nested;
   if (const wire::StoredOutcome* failure = find_failed_condition(caller, request, chains)) return failure;
@@ -491,14 +507,17 @@ Verdict judge_unnumbered_round(const RestoreHistory& history, const RequestConte
            (may_mutate_key(*outcome, lookup_chain.query.key) || may_be_sender(caller, *outcome));
   };
   const bool lookup_may_miss_commits = is_lookup_refused || (lookup && !is_stable_commit(*lookup));
-  Verdict verdict = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
-    if (!is_committed(outcome)) return nullptr;
-    Verdict commit = refuse_released_commit(request, chains, outcome,
-                                            judge_resend(history, caller, request, plan, outcome));
-    if (is_already_exists(commit) && lookup_may_miss_commits)
-      return make_ambiguous_commit_error(request.transaction_id(), outcome, "with other keys");
-    return commit;
-  });
+  Verdict verdict = choose_verdict(
+      chains,
+      [&](const wire::StoredOutcome& outcome) -> Verdict {
+        if (!is_committed(outcome)) return nullptr;
+        Verdict commit = refuse_released_commit(request, chains, outcome,
+                                                judge_resend(history, caller, request, plan, outcome));
+        if (is_already_exists(commit) && lookup_may_miss_commits)
+          return make_ambiguous_commit_error(request.transaction_id(), outcome, "with other keys");
+        return commit;
+      },
+      std::bind_front(get_commit_priority, std::cref(caller), std::cref(plan)));
   if (!verdict || *verdict != nullptr) return verdict;
   if (!nested) return nested;
   const bool can_look_up_failure =

@@ -280,6 +280,25 @@ TEST_F(HelperRoundTest, PartlyRevertedCommitOfANarrowerTokenRefusesALookup) {
   EXPECT_EQ(get_lookup_error_code(key, {}), ErrorCode::kFailedPrecondition);
 }
 
+TEST_F(HelperRoundTest, RerunWithOnlySharedKeysGetsTheVersionOfItsOwnCommit) {
+  const std::string key = "north/stock/plates";
+  const Timestamp version = send_round(make_round(1, {"north/a/issued"}), office_a_).value().version();
+  ASSERT_NE(send_round(make_round(1, {key, "north/b/issued"}, "north/b/rate"), office_b_).value().version(),
+            0);
+  for (const v1::CommitRequest& rerun : {make_round(1, {key}), make_released_round({key})}) {
+    const Result<v1::CommitResponse> result = send_round(rerun, office_a_);
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error().code,
+              rerun.round_number() == 0 ? ErrorCode::kFailedPrecondition : ErrorCode::kAlreadyExists);
+    EXPECT_NE(result.error().message.find(std::to_string(version)), std::string::npos)
+        << result.error().message;
+  }
+  const Result<v1::CommitResponse> wider_result = send_round(make_round(1, {key}));
+  ASSERT_FALSE(wider_result);
+  EXPECT_NE(wider_result.error().message.find(std::to_string(version)), std::string::npos)
+      << wider_result.error().message;
+}
+
 TEST_F(HelperRoundTest, ReleasedFailureInAnUnreadKeyspaceDoesNotHideACommit) {
   for (const uint32_t number : {1, 2})
     ASSERT_TRUE(send_round(add_conflict(make_round(number, {"south/fee"}, "south/payer"))));
