@@ -317,14 +317,6 @@ Result<> check_round_lookup(const RestoreHistory& history, const RequestContext&
       .and_then([&] { return check_narrower_commit_visible(history, caller, chain, *answer); });
 }
 
-// Whether check_round_lookup() refuses a lookup by `caller` in `whole_chain`.
-bool is_round_lookup_refused(const RestoreHistory& history, const RequestContext& caller,
-                             const OutcomeChain& whole_chain) {
-  OutcomeChain chain = whole_chain;
-  remove_foreign_outcomes(caller, chain.query.key, chain);
-  return !check_round_lookup(history, caller, whole_chain, judge_lookup(history, chain).value_or(nullptr));
-}
-
 // Returns null if `chain` has no copy of `outcome`.
 auto* find_copy(auto& chain, const wire::StoredOutcome& outcome) {
   const auto slot = std::ranges::find_if(chain.slots, [&](const OutcomeChain::Slot& other) {
@@ -496,7 +488,11 @@ Verdict judge_unnumbered_round(const RestoreHistory& history, const RequestConte
                                const v1::CommitRequest& request, const wire::TransactionPlan& plan,
                                const std::vector<OutcomeChain>& chains, const OutcomeChain& whole_chain,
                                const Verdict& nested) {
-  const bool is_lookup_refused = is_round_lookup_refused(history, caller, whole_chain);
+  OutcomeChain whole_lookup_chain = whole_chain;
+  remove_foreign_outcomes(caller, whole_chain.query.key, whole_lookup_chain);
+  const Verdict whole_lookup = judge_lookup(history, whole_lookup_chain);
+  const bool is_lookup_refused =
+      !check_round_lookup(history, caller, whole_chain, whole_lookup.value_or(nullptr));
   OutcomeChain lookup_chain = chains.front();
   remove_foreign_outcomes(caller, chains.front().query.key, lookup_chain);
   const Verdict lookup = judge_lookup(history, lookup_chain);
@@ -520,13 +516,15 @@ Verdict judge_unnumbered_round(const RestoreHistory& history, const RequestConte
       std::bind_front(get_commit_priority, std::cref(caller), std::cref(plan)));
   if (!verdict || *verdict != nullptr) return verdict;
   if (!nested) return nested;
+  // The lookup finds nothing if it selects another token's commit that is reverted.
+  const bool lookup_has_no_answer = is_lookup_refused || (whole_lookup && *whole_lookup == nullptr);
   const bool can_look_up_failure =
-      !is_lookup_refused && find_failed_condition(caller, request, std::span(&lookup_chain, 1)) != nullptr;
+      !lookup_has_no_answer && find_failed_condition(caller, request, std::span(&lookup_chain, 1)) != nullptr;
   verdict = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
     Verdict failure = judge_resend(history, caller, request, plan, outcome);
     if (is_already_exists(failure) && !can_look_up_failure &&
         (find_copy(lookup_chain, outcome) == nullptr ||
-         (is_lookup_refused && has_same_read_keys(plan, outcome))) &&
+         (lookup_has_no_answer && has_same_read_keys(plan, outcome))) &&
         (is_failed_condition(outcome) || is_own_outcome(caller, outcome)))
       return &outcome;
     return failure;

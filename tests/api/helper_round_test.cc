@@ -299,6 +299,25 @@ TEST_F(HelperRoundTest, RerunWithOnlySharedKeysGetsTheVersionOfItsOwnCommit) {
       << wider_result.error().message;
 }
 
+TEST_F(HelperRoundTest, ReleasedHelperGetsItsFailureAfterAnotherOfficesCommitIsReverted) {
+  const std::string key = "north/stock/plates";
+  const RestoreModel::Backup backup = cluster_.create_backup();
+  ASSERT_NE(send_round(make_round(1, {key, "north/b/issued"}, "north/b/rate"), office_b_).value().version(),
+            0);
+  cluster_.restore_backup(backup, "north/");
+  ASSERT_TRUE(send_round(add_conflict(make_released_round({"north/a/issued"})), office_a_));
+  ASSERT_EQ(look_up_first_round(key, office_a_).value().outcome(), v1::OUTCOME_NOT_FOUND);
+  EXPECT_EQ(send_round(make_released_round({key, "north/a/issued"}), office_a_)
+                .value_or(v1::CommitResponse())
+                .outcome(),
+            v1::OUTCOME_CONDITION_FAILED);
+  EXPECT_NE(send_round(make_released_round({key, "north/a/issued"}, 2), office_a_).value().version(), 0);
+  EXPECT_EQ(
+      send_round(make_released_round({"north/a/fee"}), office_a_).value_or(v1::CommitResponse()).version(),
+      0);
+  EXPECT_EQ(get_error_code(make_released_round({"north/a/fee"}, 2), office_a_), ErrorCode::kAlreadyExists);
+}
+
 TEST_F(HelperRoundTest, ReleasedFailureInAnUnreadKeyspaceDoesNotHideACommit) {
   for (const uint32_t number : {1, 2})
     ASSERT_TRUE(send_round(add_conflict(make_round(number, {"south/fee"}, "south/payer"))));
