@@ -10,7 +10,7 @@ Model-written. Found by a model that tested the fixes of B55 to B58.
 
 **Limit.** A restore without a marker that begins after the last call may select a base that is already being deleted. It then fails on a missing object.
 
-**Test.** `regression.full_directory_expires_restored_moment` covers the follower's start. The backlog case was checked by hand, with 300 volumes and a killed restore.
+**Test.** `regression.full_directory_expires_restored_moment` covers the follower's start.
 
 **Cost.** Freeing a full directory needs a controller, as writing a segment does.
 

@@ -375,17 +375,20 @@ void Controller::transfer_leadership_if_due() {
   store_.transfer_leadership(target);
 }
 
+bool Controller::is_map_unconfirmed() const {
+  // A controller that hears no active one may have just become isolated.
+  return !writer_.is_map_confirmed() || (!is_active() && peers_.find_active_controller(runtime_.now()) == 0);
+}
+
 v1::GetStatusResponse Controller::get_status(const v1::GetStatusRequest& request) const {
   const Time now = runtime_.now();
-  const PeerId active = is_active() ? options_.id : peers_.find_active_controller(now);
   StatusEvidence evidence{.live_controllers = peers_.get_versions(now),
                           .voting_controllers = peers_.get_voting_controllers(now),
                           .heard_controllers = peers_.get_heard_controllers(now),
                           .duplicate_peers = transport_.list_duplicate_peers(),
-                          .active_controller = active,
+                          .active_controller = is_active() ? options_.id : peers_.find_active_controller(now),
                           .has_map_conflict = follower_.has_conflict() || writer_.has_conflict(),
-                          // A controller that hears no active one may have just become isolated.
-                          .is_map_unconfirmed = active == 0 || !writer_.is_map_confirmed(),
+                          .is_map_unconfirmed = is_map_unconfirmed(),
                           .degraded_durations = degradation_.get_durations()};
   if (can_vote()) evidence.voting_controllers.insert(options_.id);
   for (const auto& [id, node] : get_map().get_nodes()) {
@@ -444,7 +447,7 @@ Result<std::string> Controller::make_read_response(const wire::AdminCall& call) 
   }
   if (call.method() == "ListEvents") {
     const auto serve = [&](const auto& request) {
-      return list_events(get_map(), !writer_.is_map_confirmed(), request).SerializeAsString();
+      return list_events(get_map(), is_map_unconfirmed(), request).SerializeAsString();
     };
     return parse_admin_request<v1::ListEventsRequest>(call).map(serve);
   }

@@ -83,6 +83,7 @@ class Controller : public PeerHandler {
   void log_evictions(const wire::MapUpdate& update, Time now) const;
   void commit(wire::MapUpdate update, Completion<> done, bool should_resolve = false);
   void transfer_leadership_if_due();
+  [[nodiscard]] bool is_map_unconfirmed() const;
 
   void handle_admin_call(PeerId sender, wire::AdminCall& call);
   void queue_read(PeerId sender, wire::AdminCall call);

@@ -125,6 +125,33 @@ TEST_F(ServiceStatusTest, NewlyIsolatedSiteDoesNotConfirmItsStatus) {
   EXPECT_EQ(std::ranges::count(statuses, false, &v1::GetStatusResponse::is_map_unconfirmed), 0);
 }
 
+TEST_F(ServiceStatusTest, NewlyIsolatedSiteDoesNotConfirmItsEvents) {
+  start_cluster(1);
+  std::vector<PeerId> majority = get_cluster().list_peers(kSouth);
+  majority.push_back(kWitness);
+  cut(get_cluster().list_peers(kNorth), majority);
+  Client& client = get_cluster().add_client(kNorth, get_cluster().list_nodes(kNorth));
+  bool is_status_unconfirmed = false;
+  std::vector<bool> unconfirmed_flags;
+  for (int index = 0; index < 80; ++index) {
+    client.call_admin<v1::GetStatusResponse>(
+        "GetStatus", v1::GetStatusRequest(), {}, [&](const Result<v1::GetStatusResponse>& status) {
+          is_status_unconfirmed |= status && status->is_map_unconfirmed();
+        });
+    if (is_status_unconfirmed) {
+      client.call_admin<v1::ListEventsResponse>("ListEvents", v1::ListEventsRequest(), {},
+                                                [&](const Result<v1::ListEventsResponse>& events) {
+                                                  if (events)
+                                                    unconfirmed_flags.push_back(events->is_map_unconfirmed());
+                                                });
+    }
+    run_for(50ms);
+  }
+  run_for(5s);
+  ASSERT_FALSE(unconfirmed_flags.empty());
+  EXPECT_EQ(std::ranges::count(unconfirmed_flags, false), 0);
+}
+
 TEST_F(ServiceStatusTest, IsolatedSiteDoesNotListOutdatedTokens) {
   start_cluster(1);
   std::vector<PeerId> majority = get_cluster().list_peers(kSouth);
