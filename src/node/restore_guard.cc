@@ -433,8 +433,9 @@ const wire::StoredOutcome* find_failed_condition(const RequestContext& caller,
 // Orders commits by how likely each is of an earlier run of the helper that sent `plan`.
 int get_commit_priority(const RequestContext& caller, const wire::TransactionPlan& plan,
                         const wire::StoredOutcome& outcome) {
-  if (may_be_sender(caller, outcome)) return 2;
-  return has_same_read_keys(plan, outcome) ? 1 : 0;
+  if (!outcome.has_helper() && !has_unknown_read_keys(outcome)) return 0;
+  if (may_be_sender(caller, outcome)) return 3;
+  return has_same_read_keys(plan, outcome) ? 2 : 1;
 }
 
 // Judges the outcomes under the id of a transaction helper's `request`. `nested` is the result of

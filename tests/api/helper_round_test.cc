@@ -280,6 +280,19 @@ TEST_F(HelperRoundTest, PartlyRevertedCommitOfANarrowerTokenRefusesALookup) {
   EXPECT_EQ(get_lookup_error_code(key, {}), ErrorCode::kFailedPrecondition);
 }
 
+TEST_F(HelperRoundTest, RerunWithAWiderTokenDoesNotGetTheVersionOfAPlainCommit) {
+  const Timestamp version =
+      send_round(make_round(1, {"north/a/issued"}), {"north/a/", "south/a/"}).value().version();
+  v1::CommitRequest plain = make_released_round({"south/a/total"});
+  plain.clear_resend_may_change_conditions();
+  plain.clear_conditions();
+  ASSERT_NE(send_round(plain).value().version(), 0);
+  const Result<v1::CommitResponse> result = send_round(make_round(1, {"north/a/issued", "south/a/fee"}));
+  ASSERT_FALSE(result);
+  EXPECT_NE(result.error().message.find(std::to_string(version)), std::string::npos)
+      << result.error().message;
+}
+
 TEST_F(HelperRoundTest, RerunWithOnlySharedKeysGetsTheVersionOfItsOwnCommit) {
   const std::string key = "north/stock/plates";
   const Timestamp version = send_round(make_round(1, {"north/a/issued"}), office_a_).value().version();
