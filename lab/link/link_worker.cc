@@ -23,8 +23,9 @@ constexpr size_t kMaxUnsentBytes = 256 << 10;
 constexpr int kReceiveBufferBytes = 128 << 10;
 // Another process heals the link by a store to shared memory, so a cut is polled.
 constexpr Duration kCutPollInterval = 5ms;
-// The emulator's own latency must not add to the link's delay (journal/lab.md). So the delay counts from the
-// kernel's receive timestamp, if that is at most kMaxAge old, and a delivery starts kDeliveryLead early.
+// The emulator's own latency must not add to the link's delay (journal/decisions/lab.md). So the delay counts
+// from the kernel's receive timestamp, if that is at most kMaxAge old, and a delivery starts kDeliveryLead
+// early.
 constexpr Duration kMaxAge = 1ms;
 constexpr Duration kDeliveryLead = 100us;
 

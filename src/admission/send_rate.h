@@ -14,7 +14,7 @@ namespace twinstore {
 //
 // The signal is the shortest heartbeat round trip over the whole path, against its own recent minimum and
 // variation. A queue delays every heartbeat; jitter, a slow peer and a short pause do not. A delay that
-// remains at the lowest rate is the path's own. journal/bulk-transfer.md has the measurements.
+// remains at the lowest rate is the path's own. journal/decisions/bulk-transfer.md has the measurements.
 class SendRate {
  public:
   // Of one heartbeat interval, which is also the delay of the feedback and the unit of every gain.

@@ -18,10 +18,11 @@ namespace {
 struct NodeArguments {
   std::string config_file;
   // Lets drills fail disks and simulate power loss. Off by default, because a signal can then discard
-  // unsynced writes; turn it on only in a test cluster (journal/network-configuration.md).
+  // unsynced writes; turn it on only in a test cluster (journal/decisions/network-configuration.md).
   bool enable_fault_injection = false;
   // Halves p99 near saturation when threads outnumber CPUs. Off by default, because only the operator knows
-  // which CPU nothing else uses; turn it on for nodes that share a machine (journal/throughput.md).
+  // which CPU nothing else uses; turn it on for nodes that share a machine
+  // (journal/measurements/throughput.md).
   std::optional<int> event_loop_cpu;
 };
 

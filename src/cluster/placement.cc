@@ -9,7 +9,7 @@ namespace twinstore {
 namespace {
 
 // More sets per disk give a rebuild more sources; fewer make it less likely that simultaneous failures
-// cover a whole set. See journal/placement.md.
+// cover a whole set. See journal/decisions/placement.md.
 constexpr size_t kReplicaSetsPerDisk = 12;
 
 uint64_t hash_pair(VolumeId volume, DiskId disk) {

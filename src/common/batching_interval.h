@@ -7,7 +7,7 @@
 namespace twinstore {
 
 // The least time between two log entries of a volume, or two syncs of a disk. A busy event loop thus trades
-// latency for fewer messages, syncs and wake-ups (journal/storage-throughput.md).
+// latency for fewer messages, syncs and wake-ups (journal/decisions/storage-throughput.md).
 inline Duration get_batching_interval(const Runtime& runtime) {
   constexpr double kStartFraction = 0.6;
   constexpr double kFullFraction = 0.8;

@@ -15,7 +15,7 @@ enum class ResyncPacing : uint8_t {
   // Takes the link capacity that live traffic leaves, judged by the round trip time of heartbeats.
   kDelay,
   // A fixed rate per source node. Off because no one rate suits every load; turn it on for a link that is
-  // billed or policed by rate (journal/resync-pacing.md).
+  // billed or policed by rate (journal/decisions/resync-pacing.md).
   kFixedRate,
   // Only for showing the rebuild storm.
   kOff,

@@ -1,7 +1,7 @@
 #pragma once
 
 // The proto3 JSON mapping, for messages without maps and well-known types. It is built on Boost.JSON because
-// protobuf 3.21's converter stalls a node's event loop on large values (journal/json-codec.md).
+// protobuf 3.21's converter stalls a node's event loop on large values (journal/decisions/json-codec.md).
 
 #include <google/protobuf/message.h>
 

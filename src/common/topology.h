@@ -87,7 +87,7 @@ struct Topology {
   ControlOptions control;
   // The file in which a node logs who read which key. Empty, which is off, by default: the file grows by
   // about 200 bytes a read, and a node that cannot write it refuses reads. Turn it on where look-ups must be
-  // accounted for (journal/token-limits.md).
+  // accounted for (journal/decisions/token-limits.md).
   std::string read_log_path;
 
   // These return null if there is none.

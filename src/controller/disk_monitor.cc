@@ -8,7 +8,7 @@
 namespace twinstore {
 namespace {
 
-// journal/failure-detection.md explains these values.
+// journal/decisions/failure-detection.md explains these values.
 constexpr int kPeerLatencyFactor = 8;
 constexpr Duration kMinSlowLatency = 30ms;
 // An SSD that turns 100 times slower stays below kMinSlowLatency, so a larger factor has a lower floor.

@@ -8,7 +8,7 @@
 namespace twinstore {
 namespace {
 
-// journal/slow-nodes.md explains these values.
+// journal/decisions/slow-nodes.md explains these values.
 constexpr int kPeerRoundTripFactor = 4;
 // A smaller excess is within the scheduling noise of a shared machine, whatever the factor.
 constexpr Duration kMinExcess = 15ms;

@@ -269,7 +269,7 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
 };
 
 // On a shared core these jobs would take half of the event loop's time. A compaction uses mostly idle time,
-// unless it starts with writes close to a stall (journal/admission-control.md).
+// unless it starts with writes close to a stall (journal/decisions/admission-control.md).
 constexpr int kFlushNiceness = 10;
 constexpr int kCompactionNiceness = 16;
 constexpr int kUrgentCompactionNiceness = 10;

@@ -13,7 +13,7 @@ namespace twinstore {
 //
 // Before the handshake only the source address is known. A transaction takes several requests, so under
 // overload a choice at random completes few transactions. The order is therefore
-// (journal/admission-control.md):
+// (journal/decisions/admission-control.md):
 // 1. light sources, which keep their connections or open less than their share, oldest connection first;
 // 2. recent connections, by a rank of their source that all nodes compute alike, and that rotates;
 // 3. the others, whose clients have probably retried by now, newest first.

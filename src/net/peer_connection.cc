@@ -64,7 +64,7 @@ void PeerConnection::send_hello(bool is_duplicate) {
 
 void PeerConnection::handle_handshake() {
   // A cut hides the peer's close or restart. The first message afterwards would be lost, and its sender would
-  // wait for a timeout once per peer (journal/bulk-transfer.md).
+  // wait for a timeout once per peer (journal/decisions/bulk-transfer.md).
   stream_->enable_keepalive();
   const std::optional<PeerId> certified_peer = stream_->get_peer_id();
   if (!certified_peer) return handle_close("the certificate has no peer id");

@@ -26,7 +26,8 @@ constexpr int kSuspectLaneTickCount = 2 * PeerConnection::kTicksPerStallTimeout;
 constexpr int kStalledLaneTickCount = 5 * PeerConnection::kTicksPerStallTimeout;
 
 // The state of one lane to one peer. Both ends share one connection, even if they dial at the same time:
-// TCP's acknowledgements then travel with the replies, which halves the packets (journal/scale.md).
+// TCP's acknowledgements then travel with the replies, which halves the packets
+// (journal/measurements/scale.md).
 struct Channel {
   // Carries outgoing messages. It may still be connecting, or equal `accepted`.
   PeerConnection* sender = nullptr;

@@ -50,7 +50,7 @@ class ProcessHost {
 
 // Raises the soft RLIMIT_NOFILE to the hard limit, and grows the kernel's descriptor table. Call it before
 // starting threads: afterwards each doubling of the table blocks the caller for tens of milliseconds
-// (journal/throughput.md). Returns the soft limit.
+// (journal/measurements/throughput.md). Returns the soft limit.
 size_t raise_open_file_limit();
 
 }  // namespace twinstore

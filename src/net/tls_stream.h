@@ -21,7 +21,7 @@ using TcpSocket = boost::asio::ip::tcp::socket;
 using TlsSession = std::shared_ptr<ssl_session_st>;
 
 // A TLS connection that drives OpenSSL directly on a non-blocking socket: one recv() per readiness event,
-// one send() per loop turn, and no buffers while idle (journal/network-transport.md).
+// one send() per loop turn, and no buffers while idle (journal/decisions/network-transport.md).
 //
 // The observer is never called from inside a method of this class, and may call any of them. Its owner
 // calls close() before it destroys the observer, the TlsContext or the HandshakeQueue.

@@ -11,7 +11,7 @@ namespace twinstore {
 
 // Every RocksDB iterator needs these options, which ignore range tombstones. While it applies them, an
 // iterator of RocksDB 7.8 drops an error in the first block of a level's next table, and omits the rest of
-// that level (journal/code-audit.md).
+// that level (journal/measurements/code-audit.md).
 rocksdb::ReadOptions create_iterator_options();
 
 // Iterates forward over the keys in a range, and reports every read error. If a range tombstone overlaps the

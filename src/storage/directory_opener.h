@@ -16,7 +16,7 @@ struct StorageOptions {
   std::map<DiskId, std::filesystem::path> directories;
   DiskMode mode = DiskMode::kReal;
   // Permits set_fault_plan() and discard_unsynced_writes(). Off by default: it is for tests, and lets
-  // whoever can signal the process fail its disks (journal/storage-log.md).
+  // whoever can signal the process fail its disks (journal/decisions/storage-log.md).
   bool enable_fault_injection = false;
   // Shared by all disks of the node.
   uint64_t block_cache_bytes = uint64_t{256} << 20;

@@ -13,7 +13,8 @@ namespace {
 
 constexpr size_t kMaxCommitGroupBytes = size_t{4} << 20;
 constexpr size_t kMaxVolumeGroupBytes = size_t{512} << 10;
-// The least time between two syncs for entries that no commit waits for (journal/storage-throughput.md).
+// The least time between two syncs for entries that no commit waits for
+// (journal/decisions/storage-throughput.md).
 constexpr Duration kLazySyncInterval = 40ms;
 constexpr size_t kMaxBacklogBytes = size_t{1} << 30;
 constexpr uint64_t kMinRetainedSegmentCount = 8;

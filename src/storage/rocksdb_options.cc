@@ -201,7 +201,7 @@ rocksdb::Options create_rocksdb_options(const std::string& directory, const Cell
   // Disks take equal shares of the writes, so with equal sizes they would all flush and compact at once.
   flush_bytes -= std::random_device()() % (flush_bytes / 3);
   // One flush merges several small memtables. An insert into a large one mostly waits for CPU cache misses
-  // (journal/storage-throughput.md).
+  // (journal/decisions/storage-throughput.md).
   const auto memtable_count = static_cast<int>(std::max<uint64_t>(1, flush_bytes / kMinMemtableBytes));
   result.write_buffer_size = flush_bytes / memtable_count;
   result.min_write_buffer_number_to_merge = memtable_count;
@@ -230,7 +230,7 @@ rocksdb::Options create_rocksdb_options(const std::string& directory, const Cell
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.cache_index_and_filter_blocks = true;
   // A whole index or filter is hundreds of KiB. Once they outgrow the cache, every read would load them
-  // (journal/other-paths.md). Only the index of the partitions stays in memory.
+  // (journal/measurements/other-paths.md). Only the index of the partitions stays in memory.
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = true;
   table.pin_top_level_index_and_filter = true;

@@ -9,7 +9,7 @@
 namespace twinstore {
 namespace {
 
-// journal/scrubbing.md explains these values.
+// journal/decisions/scrubbing.md explains these values.
 constexpr uint32_t kPageBytes = 256 << 10;
 constexpr uint32_t kPageRecordCount = 1000;
 constexpr uint64_t kBytesPerSecond = 16'000'000;

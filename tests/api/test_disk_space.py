@@ -13,7 +13,7 @@ import uuid
 from maintenance_test_case import WAIT_TIMEOUT_SECONDS, MaintenanceTestCase, Status, has_finding
 
 PHOTO_BYTES = 400_000
-# Uploads take up to 30 MiB beyond their data and the log retention (journal/bug-U6-commit-logs-keep-space.md).
+# Uploads take up to 30 MiB beyond their data and the log retention (journal/bugs/bug-U6-commit-logs-keep-space.md).
 CAPACITY_BYTES = 256 << 20
 
 

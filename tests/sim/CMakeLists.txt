@@ -7,7 +7,7 @@ endforeach()
 
 add_test(NAME PlantedBugs.MatchTheSource COMMAND python3 ${PROJECT_SOURCE_DIR}/sim/plant_bugs.py --check)
 
-# Every seed that has ever failed. journal/simulator-bugs.md tells why.
+# Every seed that has ever failed. journal/bugs/simulator-bugs.md tells why.
 file(STRINGS failed_seeds.txt failed_seeds)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS failed_seeds.txt)
 foreach(seed ${failed_seeds})

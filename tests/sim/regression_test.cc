@@ -1,4 +1,4 @@
-// Bugs that random seeds found. journal/simulator-bugs.md describes them.
+// Bugs that random seeds found. journal/bugs/simulator-bugs.md describes them.
 #include "controller/controller.h"
 #include "tests/sim/scenario_test.h"
 

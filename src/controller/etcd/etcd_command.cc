@@ -58,7 +58,7 @@ ChildProcessOptions make_etcd_command(const ProcessConfig& config,
       fmt::format("--initial-cluster-state={}", launch.is_new_cluster ? "new" : "existing"),
       fmt::format("--initial-cluster-token={}-{}", config.cluster_id, launch.generation),
       fmt::format("--force-new-cluster={}", launch.is_forced),
-      // journal/etcd-timing.md has the measurements behind these three.
+      // journal/decisions/etcd-timing.md has the measurements behind these three.
       "--pre-vote",
       "--heartbeat-interval=50",
       fmt::format("--election-timeout={}", kEtcdElectionTimeout / 1ms),

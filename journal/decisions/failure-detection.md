@@ -46,7 +46,7 @@ With all 48 nodes on one machine at a load average of 75 and no fault injected, 
 10 s, up to 300 disks evicted at once and a false winner; each revision added load. A longer timeout for everyone would
 give up the 1 s goal. Instead the controller looks for disjoint pairs of live nodes in one site that lose contact, which no
 single failure and no link cut produces, and then waits 3 s longer. The cost is that a real partition inside a site, or a
-node failure during overload, takes about 3.5 s. This is tested with model nodes; [scale.md](scale.md) has later runs on 48 separate machines.
+node failure during overload, takes about 3.5 s. This is tested with model nodes; [scale.md](../measurements/scale.md) has later runs on 48 separate machines.
 
 ## Disks
 
@@ -57,7 +57,7 @@ of a shared stall looks for one heartbeat like a lone hang; a second report must
 stalled ones is enough, because half of all disks hang when one site's storage does.
 
 Slowness is judged within the site, since a site that receives a resync is always slower than its source. The factor of
-8 and the floors of 30 ms and 250 ms are estimates and have not been tuned on hardware. [disk-drills.md](disk-drills.md) has later changes.
+8 and the floors of 30 ms and 250 ms are estimates and have not been tuned on hardware. [disk-drills.md](../measurements/disk-drills.md) has later changes.
 
 The first version trusted the reported latency at any time. That average changes only with syncs, and an evicted disk gets
 none, so a disk that had recovered would have stayed evicted. A verdict now needs four syncs with a latency that is not
@@ -115,7 +115,7 @@ A disk that really hangs cost 0.227, 0.196 and 0.228 s, against 0.194 and 0.248 
 
 [site-gap.md](site-gap.md) continues this section, and [slow-nodes.md](slow-nodes.md) covers nodes that answer late.
 
-Detection was 0.42 s of a site's 0.96 s gap ([scale.md](scale.md)), and it used the timeout that protects one pausing node. The silence of every node of a site, both to the witness and to the other
+Detection was 0.42 s of a site's 0.96 s gap ([scale.md](../measurements/scale.md)), and it used the timeout that protects one pausing node. The silence of every node of a site, both to the witness and to the other
 site, is far stronger evidence. The witness now acts on it after 300 ms and without a confirming report, which also puts the whole site in one revision. 200 ms would fail a site over for
 one lost burst of packets, because Linux retransmits after 200 ms at the earliest. A controller inside a site hears both kinds of evidence over the link, so it keeps the old rule.
 

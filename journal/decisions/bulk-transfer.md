@@ -6,7 +6,7 @@ On 48 machines with a 10 Gb/s link, an empty site took 678 s for 81 GB that plai
 version (`0ede9cc`). They were tuned at 200 Mb/s on one quiet machine.
 
 A quarter of the registry reproduces it: 6 virtual machines a site with 4 cores and 12 disk directories each, 1,024 volumes, 2.5 Gb/s with a 4 ms round trip, and 500 tx/s with as many
-lookups. [bench/machines](../bench/machines) has the scripts. Figures here are single runs on that slice unless stated, and the machines' speed varies by up to a factor of 2.
+lookups. [bench/machines](../../bench/machines) has the scripts. Figures here are single runs on that slice unless stated, and the machines' speed varies by up to a factor of 2.
 
 | `0ede9cc` | Result |
 |---|---|
@@ -84,7 +84,7 @@ On a lab link of 200 Mb/s with 2 ms of jitter, nodes paused 10% of the time, and
 
 ## On 48 machines
 
-[docs/rebuild.md](../docs/rebuild.md#measurements) has the table. Its photo and outage rows are of `7364fb4`, before the window and the 3 ms cap, and include the two evictions above. The JSON rows have both changes.
+[docs/rebuild.md](../../docs/rebuild.md#measurements) has the table. Its photo and outage rows are of `7364fb4`, before the window and the 3 ms cap, and include the two evictions above. The JSON rows have both changes.
 A 10 s outage took 4.2 s on the slice, from 26 s. The 40 s link cut and the cut with a power loss were not repeated on the new code.
 
 ## What is left

@@ -34,5 +34,5 @@ Each of the first two rules, and the timestamp, has planted bugs in `sim/planted
 
 ## Result
 
-The first run, on 8 cores with 4 nodes, reached 3,240 tx/s. [performance-0.1.md](performance-0.1.md) has the comparison. A transaction with a condition on the hot key gains nothing: it must
+The first run, on 8 cores with 4 nodes, reached 3,240 tx/s. [performance-0.1.md](../measurements/performance-0.1.md) has the comparison. A transaction with a condition on the hot key gains nothing: it must
 see the previous write, and all but one of the concurrent ones fail anyway.

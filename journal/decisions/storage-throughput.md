@@ -1,6 +1,6 @@
 # Storage throughput
 
-The transaction is that of [throughput.md](throughput.md): 3 reads and 6 writes of 300 bytes, with two copies. The aim was to cut the storage's CPU time to a third.
+The transaction is that of [throughput.md](../measurements/throughput.md): 3 reads and 6 writes of 300 bytes, with two copies. The aim was to cut the storage's CPU time to a third.
 
 "Cluster" below is 4 nodes on 5 cores of an 8-core virtual machine, with 400,000 keys and real syncs. Its host had other tenants, and latency followed the CPU steal
 more closely than any setting. A busy event loop spends spare time on smaller batches, so at a fixed rate a saving shows as lower latency rather than as less CPU.
@@ -142,7 +142,7 @@ The failures are the generator's limit of 250 ms, on a machine with little CPU t
 
 ## Result
 
-`fdb316e` alternated with `a3d6ba3` plus the hints, the counters and the spacing. The newer build also has the leaner commit path of [throughput.md](throughput.md).
+`fdb316e` alternated with `a3d6ba3` plus the hints, the counters and the spacing. The newer build also has the leaner commit path of [throughput.md](../measurements/throughput.md).
 
 | Cluster | `fdb316e` | Newer |
 |---|---|---|

@@ -93,5 +93,5 @@ twinstore-lab drill site-failover --disk-mode modelled --data-mb 100 --phase-dur
 | `group-loss` | 0.48 s | 0.46 s | 14 s | 34 s |
 | `paused-owner` | 0.50 s | 0.51 s | 14 s | 25 s |
 
-[scale.md](../docs/scale.md) measures the full topology on separate machines. On one machine, `--full-topology` needs 32 cores at this load. It fails the gap and success bounds
+[scale.md](../../docs/scale.md) measures the full topology on separate machines. On one machine, `--full-topology` needs 32 cores at this load. It fails the gap and success bounds
 if the machine loses a tenth of its CPU to other tenants, or when `--cpus` leaves the load generator no cores of its own.

@@ -136,9 +136,9 @@ or drop the entry at the next election, and that the two changed planted bugs no
 | 1e07f7d | 100,000 | 0 | 12 runs of 5 min or more | 1,643,298 | 0 | 14.5 s |
 
 In one run (seed 9514), full health took ten minutes to return after a series of disk faults, while the cluster kept serving. That equals the
-[rebuild delay](../docs/failover.md) for a disk that may return; why the disk stayed out is not known.
+[rebuild delay](../../docs/failover.md) for a disk that may return; why the disk stayed out is not known.
 
-The [chaos drill](../docs/lab.md#chaos) ran on an 8-core virtual machine, half of the runs with each `--copies-per-site` setting:
+The [chaos drill](../../docs/lab.md#chaos) ran on an 8-core virtual machine, half of the runs with each `--copies-per-site` setting:
 
 ```sh
 build/release/bin/twinstore-lab drill chaos --seed 9511 --duration 305 --rate 400 --nodes-per-site 3 --disk-groups 3 --copies-per-site 1

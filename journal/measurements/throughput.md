@@ -34,7 +34,7 @@ Runs lasted 4 to 8 s on virtual machines with other tenants, and they are noisy.
 | Huge pages in the allocator | The same: 945 and 840 us before; 805 and 778 after | Yes |
 | Spread the volumes' checkpoints and cleanups over time | 8 cores, 2,000 tx/s, p99: 31, 22, 26 ms before; 19, 21, 26 after | Yes. It removed a 5 to 10 ms stall each second, but the p99 gain is within the noise. |
 | Let a busy loop sleep up to 1 ms between turns (commit c790933) | 8 cores, 2,000 tx/s: 4% less CPU, and p50 from 7 to 10 ms. No gain at 4,500. 32 cores: 8% less CPU. | No |
-| Run flushes and compactions at a lower CPU priority | 8 cores, 4,000 tx/s, p99: 106, 45, 43 ms before; 120, 52, 39 after | Not on this evidence. The overload drills later adopted it ([admission-control.md](admission-control.md)). |
+| Run flushes and compactions at a lower CPU priority | 8 cores, 4,000 tx/s, p99: 106, 45, 43 ms before; 120, 52, 39 after | Not on this evidence. The overload drills later adopted it ([admission-control.md](../decisions/admission-control.md)). |
 | Memtables of 16 MB instead of 64 | The same: 83, 136, 48 ms | No |
 | Pause while filling a log segment with zeros | 32 cores, 10,000 tx/s: p50 74 ms before, 46 after, p99 379; one run each | No |
 | Reuse trimmed log segments | 32 cores, 14,000 tx/s: the device wrote 2.3 GB instead of 3.4. p99 238 ms against 142, so no gain alone; one run each. | Yes |
@@ -87,7 +87,7 @@ Three alternating runs each, on 20 of 32 cores with a million keys, unless state
 | ThinLTO, `-O3`, `-fno-plt` and static protobuf | p50 from the last row to 13.3, 13.0, 14.8 ms; p99 29, 23, 34. | No; about 5% of latency, for bitcode in the installed libraries and slower links. |
 | Poll etcd's status every 250 ms while its leader is settled | Five idle members used 0.18 to 0.24 cores each before. Not measured alone. | Yes |
 | jemalloc in the generator | glibc's allocator had 15% of its profile. Not measured alone. | Yes, for every system |
-| These, and the cell cache and merged flushes of [storage-throughput.md](storage-throughput.md) (`bc27ce7`) | Highest rate in 2 s steps: 24,439, 27,912, 12,735 tx/s before; 35,215, 37,340, 22,278 after. The third round was slow for both, without steal. | |
+| These, and the cell cache and merged flushes of [storage-throughput.md](../decisions/storage-throughput.md) (`bc27ce7`) | Highest rate in 2 s steps: 24,439, 27,912, 12,735 tx/s before; 35,215, 37,340, 22,278 after. The third round was slow for both, without steal. | |
 | The owner applies its prepares without parsing them, and 32 connections per generator thread and node instead of 96 (`8afe915`) | 23,473, 35,125, 37,317 before; 23,473, 35,179, 32,684 after. **No gain shown.** The first round lost 4 cores to steal. Parsing had 3% of the profile. | Yes |
 
 The number of processes matters more than any of these. With more event loops than the cores can run at once, each hop waits for the scheduler.
@@ -103,9 +103,9 @@ The number of processes matters more than any of these. With more event loops th
 
 A dash is a run that steal ruined.
 
-[hot-keys.md](hot-keys.md) covers Zipf keys.
+[hot-keys.md](../decisions/hot-keys.md) covers Zipf keys.
 
-The 2 ms spacing of syncs in the earlier tables has since become an interval of up to 4 ms for entries and syncs ([storage-throughput.md](storage-throughput.md#fewer-syncs)).
+The 2 ms spacing of syncs in the earlier tables has since become an interval of up to 4 ms for entries and syncs ([storage-throughput.md](../decisions/storage-throughput.md#fewer-syncs)).
 On 32 cores it added about 3.5 ms to p50 and saved 3% of the CPU, without a higher rate.
 
 ## The last tenth

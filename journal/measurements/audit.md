@@ -144,7 +144,7 @@ commit logs were absent from the ten unchanged runs.
 | 2 | B | With one of a keyspace's N volumes unavailable, 1/N of the commits to its other volumes fail, because the id's volume is needed. The runbook said that they serve. | The runbook now states it. **The limit remains.** |
 | 3 | C | A transaction acknowledged with `TWO_SITES` just before a site failed got `TWO_DISK_GROUPS` from resends and lookups, against api.md. Ten runs. | api.md now allows it. |
 | 4 | C | A failed condition returned a conflict that satisfied it: the key was deleted between the check and the reply. The outcome was right. Once, in `random-durability` with seed 821. | api.md now allows it. |
-| 5 | A | Requests that miss a timeout of 5 to 120 ms count as failed counters, so one such client keeps a healthy cluster at `COUNTERS_REFUSED`. | [Fixed](bug-E14-short-timeouts-degrade-status.md); the audit no longer pauses its short timeouts. |
+| 5 | A | Requests that miss a timeout of 5 to 120 ms count as failed counters, so one such client keeps a healthy cluster at `COUNTERS_REFUSED`. | [Fixed](../bugs/bug-E14-short-timeouts-degrade-status.md); the audit no longer pauses its short timeouts. |
 | 6 | A to D | A few batch and report requests get `deadline_exceeded` instead of busy. The audit counts these, and does not fail on them. | **Open** |
 | 7 | B | While one volume was unavailable, a lightly loaded cluster refused about 350 batch and report requests in 30 s as "busy with higher-priority work". | **Open** |
 

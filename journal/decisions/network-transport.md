@@ -33,7 +33,7 @@ write. With 47 peers per node, batches will be small until a node is busy; at on
 ## Connections
 
 Each peer has up to three connections (control, data, bulk). Both directions share one, so replies carry the TCP
-acknowledgements. At first each end kept its own if both dialled at once, to avoid a tie-break; [scale.md](scale.md#packets) has the cost of that.
+acknowledgements. At first each end kept its own if both dialled at once, to avoid a tie-break; [scale.md](../measurements/scale.md#packets) has the cost of that.
 
 `TCP_USER_TIMEOUT` cannot detect a stall behind a proxy, which acknowledges bytes that it never delivers. So a receiver that
 has nothing to send answers with an empty frame within 200 ms, and a sender that hears nothing for 1 s (3 s on the bulk

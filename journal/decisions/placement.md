@@ -16,7 +16,7 @@ The options were compared by reasoning. Only the chosen one was built.
 volumes per disk, and at least 8 rebuild sources in the same site for every disk.
 
 Balance per disk was not enough with few volumes: a node owned 0 to 2 of 14. Ties now go first to the node with the fewest
-copies and owners; [throughput.md](throughput.md) has the measurements.
+copies and owners; [throughput.md](../measurements/throughput.md) has the measurements.
 
 Replacements after a failure use the same least-loaded choice but not the pool, so the number of sets grows with repairs,
 up to the number of volumes. Balance counts copies, not bytes; a disk over 85% full sheds copies.

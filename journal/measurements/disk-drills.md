@@ -126,7 +126,7 @@ pause was rejected, because one stuck repair would then stop all others.
 Before it, p99 after / before was 1.29, 1.13 and 1.03 for `slow` with one copy on 32 idle cores, and 1.30 with two. On 8 cores with one copy it was 1.64, 1.58 and 1.26.
 `silent-loss` failed 3 of 6 runs on a saturated machine, each because only 97-98% of counters succeeded; none overstated a copy count.
 
-With a fifth of the time as a node's only minimum share ([pacing](resync-pacing.md#short-of-cpu)), one copy gave 1.20 and 1.13 for `slow` on 8 quiet cores, and 1.06 and 0.93 for `slow` and
+With a fifth of the time as a node's only minimum share ([pacing](../decisions/resync-pacing.md#short-of-cpu)), one copy gave 1.20 and 1.13 for `slow` on 8 quiet cores, and 1.06 and 0.93 for `slow` and
 `hung` on 13. That share was too small to finish a large rebuild. With the larger one, on busier hosts, three of four one-copy runs missed (1.31 to 1.54).
 The builds did not alternate, so the share's part in that is unknown.
 
@@ -141,7 +141,7 @@ reduce the noise, but would also dilute the fault's effect.
 
 ## Results of 1e07f7d and earlier (moved from the manual on 2027-01-08)
 
-The [drills](../docs/lab.md#slow-disk) ran at 2,000 tx/s on modelled SSDs, with 300 MB, 200 Mb/s and a 2 ms round trip. Every history was correct, and no status
+The [drills](../../docs/lab.md#slow-disk) ran at 2,000 tx/s on modelled SSDs, with 300 MB, 200 Mb/s and a 2 ms round trip. Every history was correct, and no status
 overstated a copy count. Bold figures miss their bound.
 
 They used the default topology on 18 to 22 AMD EPYC virtual cores. Each figure is one run.

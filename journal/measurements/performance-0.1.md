@@ -43,13 +43,13 @@ Both targets are **missed**: p50 is 1.33 times a round trip plus a 0.14 ms sync 
 
 | Target | Figures |
 |---|---|
-| Service gaps, false failovers, and throughput on 48 machines | [scale.md](../docs/scale.md); on one machine, [lab.md](../docs/lab.md) and [disks.md](../docs/disks.md) |
-| Planned move under 50 ms | [maintenance.md](../docs/maintenance.md) |
+| Service gaps, false failovers, and throughput on 48 machines | [scale.md](../../docs/scale.md); on one machine, [lab.md](../../docs/lab.md) and [disks.md](../../docs/disks.md) |
+| Planned move under 50 ms | [maintenance.md](../../docs/maintenance.md) |
 | Ten times the data | The second part |
 
 ## Bottlenecks
 
-[journal/throughput.md](throughput.md) has the roofline, the profile and what was tried.
+[journal/measurements/throughput.md](throughput.md) has the roofline, the profile and what was tried.
 
 | Miss | Cause |
 |---|---|
@@ -60,11 +60,11 @@ Both targets are **missed**: p50 is 1.33 times a round trip plus a 0.14 ms sync 
 Most transactions touch most nodes, so the slowest event loop sets the latency; stolen time on one core delays all.
 
 PostgreSQL holds a hot key's lock for one link round trip per write, which bounds its ledger at 250 tx/s. Twinstore's adds commute, and its puts are
-[pipelined](../docs/architecture.md). A transaction with a condition on the hot key gains nothing from that.
+[pipelined](../../docs/architecture.md). A transaction with a condition on the hot key gains nothing from that.
 
 ## Method
 
-[workload.md](../docs/workload.md) describes the transaction, the rate search and the checks. The systems ran
+[workload.md](../../docs/workload.md) describes the transaction, the rate search and the checks. The systems ran
 alternately on one machine, with real syncs and TLS.
 
 | | |
@@ -79,12 +79,12 @@ bench/compare uniform --step-s 5    # and link
 bench/compare four-copies --step-s 4
 bench/compare zipf --step-s 3       # and ledger and latency
 bench/run.py etcd --quick --step-s 3 --measure max --start-rate 4500
-gnuplot journal/throughput.gnuplot
+gnuplot journal/measurements/throughput.gnuplot
 ```
 
 | Case | Nodes per site | Owners | Keys |
 |---|---|---|---|
-| `uniform`, `four-copies` | 7, with [`--event-loop-cpu`](../docs/deployment.md) | Both sites | 2 million |
+| `uniform`, `four-copies` | 7, with [`--event-loop-cpu`](../../docs/deployment.md) | Both sites | 2 million |
 | `link` | 10 | North | 2 million |
 | `ledger` | 10 | North | 200,000 |
 | `zipf`, `latency` | 2 | North | 200,000 |
@@ -98,7 +98,7 @@ With contended keys PostgreSQL has a pool of 16 connections.
 The figures are of commit `1e07f7d` unless stated, on a virtual machine with 8 AMD EPYC cores and one virtual disk, which ran the cluster and the client together.
 Such disks write 1.3 to 1.9 GB/s, and take 0.15 to 0.2 ms for a synchronous 4 KiB write. Unless a section says otherwise, the cluster has four nodes
 with one real disk each, one copy per site and no link delay. Every answer was checked. Semicolons separate runs.
-[journal/other-paths.md](other-paths.md) has the figures of earlier designs.
+[journal/measurements/other-paths.md](other-paths.md) has the figures of earlier designs.
 
 ### Ten times the data
 
@@ -109,7 +109,7 @@ whose p99 was 9.9 ms, the ratios are 2.2, 1.7 and 1.3.
 bench/data_growth.py --warm-up-s 10 --duration-s 40
 ```
 
-The load is the [benchmark transaction](../docs/workload.md) at 1,000 tx/s, after the preload's compactions have ended.
+The load is the [benchmark transaction](../../docs/workload.md) at 1,000 tx/s, after the preload's compactions have ended.
 Each node has a 2 MiB block cache and 8 MiB of write buffers, so flushes and compactions run throughout. The script allocates memory until 300 MiB is left for the
 page cache. The host may still cache the virtual disk.
 
@@ -148,12 +148,12 @@ A disk then has about 620 table files, and 750 to 3,000 value files with 1.3 mil
 
 | | Estimate | Basis |
 |---|---|---|
-| Memory of a node | Under 1 GB, and the [buffers for traffic](../docs/deployment.md) | 0.5 GB of cache and write buffers, and 2 to 4 bytes a photo. |
+| Memory of a node | Under 1 GB, and the [buffers for traffic](../../docs/deployment.md) | 0.5 GB of cache and write buffers, and 2 to 4 bytes a photo. |
 | Indexes and filters of a node | 2.4 GB on disk | About 330 KB a table. They are cached in 4 KiB partitions, so a cold read takes up to three device reads. With hard disks, set `cache_mib` to hold them all. |
 | Open files of a node | At most 98,000, and the connections | Up to 8,192 a disk |
 | Restart | 1 to 2 s if the disks open in parallel, 5 s if their work adds up | 1.1 s, and at most 73 us a file with cached inodes. Tables are opened on demand. Cold inodes on a hard disk take longer, and missed writes must be fetched. |
 | Rebuild of one disk | 20 minutes or more | 208 GB at 180 MB/s onto one disk. Pacing for live traffic lengthens it. |
-| Rebuild of a site | About 7 hours | 30 TB at 1,230 MB/s ([rebuild.md](../docs/rebuild.md)). Each source disk reads 4 MB/s, a quarter of a hard disk's rate for random photos. |
+| Rebuild of a site | About 7 hours | 30 TB at 1,230 MB/s ([rebuild.md](../../docs/rebuild.md)). Each source disk reads 4 MB/s, a quarter of a hard disk's rate for random photos. |
 
 ### Photos, JSON and scans
 

@@ -29,7 +29,7 @@ Compared on paper unless there are numbers.
 |---|---|---|
 | 23 of the first 74 seeds | A failed check without a transaction id has a record with no parts. Nothing ever released it. | Release at the tick, not on the last report. |
 | 4 of 3,000 seeds | The commit index of an idle log was announced once. If that message was lost, a member kept a released record. Busy volumes had hidden it. | Members acknowledge the index. |
-| `SalvageTest` | Adds were doubled, and an old value returned. The log still held records from a salvaged volume's gap, and the takeover replayed them over newer writes. | The volume remembers what it had applied before the gap, and such a record changes only keys with a lower version. [Replaced](commit-log-review.md). |
+| `SalvageTest` | Adds were doubled, and an old value returned. The log still held records from a salvaged volume's gap, and the takeover replayed them over newer writes. | The volume remembers what it had applied before the gap, and such a record changes only keys with a lower version. [Replaced](../measurements/commit-log-review.md). |
 | Reading | Two volumes could wait for each other's logged decision of format 2 attempts with partial participant lists. | Answers include decisions that are known and not yet logged. |
 | `C8dSlowClock`, after an unrelated change of timing | An add that began after another was acknowledged could overtake its decision, and get a lower timestamp from a slow clock. A snapshot between the two showed it alone. Logged prepares allowed the same. | While a snapshot of the key is pinned and not closed, an add waits for those that have voted. Always waiting would slow the ledger. Delaying the reply until the owner knows the timestamp misses clients that learn of the commit through another key. |
 

@@ -30,7 +30,7 @@ $postgresql << END
 20697 11
 END
 set terminal svg size 640,360 background "white"
-set output "journal/throughput.svg"
+set output "journal/measurements/throughput.svg"
 set title "Uniform keys, two copies, no link (steps with infinite p99 are omitted)"
 set xlabel "Offered tx/s"
 set ylabel "p99, ms"

@@ -9,7 +9,7 @@ or 20 ms per fault, and at 800 to 1,700 MiB/s without. Whether compaction or the
 
 **Fix.** The allocator refuses huge pages (`thp:never`), also where the system enables them for all processes.
 
-**Cost.** Huge pages had saved 7 to 15% of the CPU time per transaction ([throughput.md](throughput.md)).
+**Cost.** Huge pages had saved 7 to 15% of the CPU time per transaction ([throughput.md](../measurements/throughput.md)).
 
 **Test.** `MemoryLimitTest.test_nodes_use_no_huge_pages`. With this fix and N17's, `/healthz` never took 0.25 s in two runs of `MemoryLimitTest`
 at a load average of 25. Before, it did so 13 times in one run.

@@ -4,7 +4,7 @@ Model-written. A model that reviewed the commit log had listed it as a limit, an
 
 **Cause.** The salvage applied every record that had voted before the gap's end at the gap. If no entry had logged it, later sums and snapshot cells overwrote it.
 
-**Fix.** The state at the gap's end says which records the lost entries applied. An epoch's first entry carries it when a member is syncing. [recovery-evidence.md](recovery-evidence.md) lists the rejected options.
+**Fix.** The state at the gap's end says which records the lost entries applied. An epoch's first entry carries it when a member is syncing. [recovery-evidence.md](../decisions/recovery-evidence.md) lists the rejected options.
 Without such a state, as in entries of 0.2.0, the vote's epoch still decides.
 
 **Test.** `SalvageAppliesRecordsThatStayUndeliveredThroughTheOutage`.

@@ -79,7 +79,7 @@ simultaneous loss took one revision and 0.91 s. A site whose machines stopped ov
 
 ## With the site rule and the 400 ms lease
 
-[failure-detection.md](failure-detection.md) describes both, and the allowance for pauses. These runs used builds of main from the hour before `303bc63`. Two runs of 280 s at
+[failure-detection.md](../decisions/failure-detection.md) describes both, and the allowance for pauses. These runs used builds of main from the hour before `303bc63`. Two runs of 280 s at
 2,000 tx/s had three faults of each kind, with `SIGSTOP` for nodes and sites. The median machine lost 2% of its time to steal, and the worst about 20%.
 
 | Fault | Gap on `28904a8` | Gap, first run | Gap, second run |
@@ -186,7 +186,7 @@ which was not measured again.
 
 The tunnels and the stolen time dominate the latencies, so these figures do not predict a physical network.
 
-Every figure but those of throughput comes from one 39-minute run of the [registry workload](../docs/workload.md): 2,000 transactions and 2,000 lookups a second on 3,800 connections.
+Every figure but those of throughput comes from one 39-minute run of the [registry workload](../../docs/workload.md): 2,000 transactions and 2,000 lookups a second on 3,800 connections.
 It had no fault for 30 minutes, and then the faults below. No request failed or was refused, all 10 million keys were read back, and the history has no anomaly.
 The run used the library behind this command, with a phase for each fault:
 
@@ -206,7 +206,7 @@ twinstore-lab workload --config client.json --threads 6 --duration-s 2350
 
 ### Service gap
 
-A gap is the longest of any volume, as [workload.md](../docs/workload.md#check-a-history) defines it. A hang's gap covers the commits that began from 0.5 s before it to 1.5 s after.
+A gap is the longest of any volume, as [workload.md](../../docs/workload.md#check-a-history) defines it. A hang's gap covers the commits that began from 0.5 s before it to 1.5 s after.
 Processes were stopped with `SIGSTOP`, a site's together with its controllers. Power loss discards unsynced writes. Each fault took one map revision, and nothing else was evicted.
 
 | Fault | Gap | Back after | Gap from then on | From then to full redundancy |
@@ -235,7 +235,7 @@ The last fault above rebuilt North's 8,192 copies of an estimated 14 GB of recor
 
 ### Throughput
 
-Two generators, one per keyspace, each offer half of the rate for 5 s a step. [workload.md](../docs/workload.md#compare-with-postgresql-and-etcd) describes the transaction. The table has the ranges of
+Two generators, one per keyspace, each offer half of the rate for 5 s a step. [workload.md](../../docs/workload.md#compare-with-postgresql-and-etcd) describes the transaction. The table has the ranges of
 three runs on new clusters, after one step of warm-up, with the latencies of the slower generator. The 12 nodes ran on other machines of the same size.
 
 ```sh

@@ -1,6 +1,6 @@
 # The commit log on one machine
 
-The commit log was to give 2.5 times PostgreSQL's rate with default settings. It gives about 1.0. [docs/performance.md](../docs/performance.md) has the method.
+The commit log was to give 2.5 times PostgreSQL's rate with default settings. It gives about 1.0. [docs/performance.md](../../docs/performance.md) has the method.
 All runs used a 32-core virtual machine whose host stole between 0 and 17 cores. "Steal" is in cores, and latencies are p50 / p99 in ms.
 The 60 s steps were a bisection with one step for each fresh cluster, alternating with PostgreSQL, so each rate ran once. `0ede9cc` had no 60 s step.
 
