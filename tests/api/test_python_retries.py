@@ -1,6 +1,8 @@
 """The Python client's retry rules, against a mock connection pool."""
 
+import inspect
 import pickle
+import re
 import threading
 import time
 import unittest
@@ -173,6 +175,44 @@ class RetryTest(unittest.TestCase):
         self.assertEqual(south_urls[::2], ["https://added"] * 2)
         # A URL that the routes lack may be a load balancer, so it remains a fallback.
         self.assertIn(south_urls[1], removed_urls)
+
+
+class ArgumentTypeTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.call_method = self.enterContext(mock.patch("twinstore.client.Dispatcher"))().call_method
+        self.client = Client(CONFIG)
+
+    def test_every_parameter_of_every_method_is_checked(self) -> None:
+        for method_name, method in inspect.getmembers(self.client, inspect.ismethod):
+            if method_name == "__init__" or not method_name.startswith("_"):
+                for name in [*inspect.signature(method).parameters, "unknown_option"]:
+                    with self.subTest(method_name, parameter=name), self.assertRaises(TypeError) as raised:
+                        method(**{name: object()})
+                    self.assertRegex(
+                        str(raised.exception), f"^{name} has type object|keyword argument 'unknown_option'"
+                    )
+        self.call_method.assert_not_called()
+
+    def test_error_names_the_nested_value(self) -> None:
+        client = self.client
+        for call, message in (
+            (lambda: client.scan(None), "prefix has type NoneType; expected str"),
+            (lambda: client.search(limit=True), "limit has type bool; expected int"),
+            (lambda: client.get("north/a"), "keys has type str; expected Iterable"),
+            (lambda: client.get(key for key in ["north/a", b"north/b"]), "keys[1] has type bytes; expected str"),
+            (lambda: client.commit([Add("north/a", 1.5)]), "mutations[0].delta has type float; expected int"),
+            (lambda: client.commit([], {"north/a": None}), "conditions['north/a'] has type NoneType; expected int"),
+            (lambda: client.commit([], transaction_id=0), "transaction_id has type int; expected str or None"),
+            (lambda: Client(replace(CONFIG, sites={"north": "https://north"})), "config.sites['north'] has type str"),
+            (lambda: Client(CONFIG, priority="low"), "expected 'counter' or 'batch' or 'report' or None"),
+        ):
+            with self.assertRaisesRegex(TypeError, re.escape(message)):
+                call()
+        self.call_method.assert_not_called()
+
+    def test_iterator_is_not_consumed_by_the_check(self) -> None:
+        self.client.get(iter(["north/a"]))
+        self.assertEqual(self.call_method.call_args.args[1], {"keys": ["north/a"]})
 
 
 class ResponseTest(unittest.TestCase):

@@ -8,7 +8,7 @@ import sys
 import threading
 import time
 import uuid
-from collections.abc import Callable, Generator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
 from typing import Self
 
 from .dispatcher import ClientConfig, Dispatcher, Priority
@@ -20,12 +20,14 @@ from .records import (
     Mutation,
     Page,
     Record,
+    check_mutations,
     decode_change_page,
     decode_commit_result,
     decode_record,
     encode_commit_request,
 )
 from .round_cache import Round, RoundCache
+from .type_check import check_argument_types
 
 # The server releases a snapshot after this long without a page.
 MAX_PAGE_PAUSE_SECONDS = 60
@@ -41,6 +43,7 @@ def is_content_error(error: Exception) -> bool:
     return isinstance(error, TypeError | UnicodeEncodeError)
 
 
+@check_argument_types
 class Client:
     """A thread-safe and fork-safe, blocking client. Each call fails over and retries for `timeout` seconds.
 
@@ -61,16 +64,14 @@ class Client:
     def close(self) -> None:
         self._dispatcher.pool.close()
 
-    def get(self, keys: Sequence[str], *, timeout: float | None = None) -> list[Record]:
+    def get(self, keys: Iterable[str], *, timeout: float | None = None) -> list[Record]:
         """Returns one record per key, in order."""
-        if isinstance(keys, str):
-            raise TypeError("keys is a str; expected a sequence of keys")
         response = self._call_record_method("Get", {"keys": list(keys)}, timeout)
         return [decode_record(record) for record in response["records"]]
 
     def commit(
         self,
-        mutations: Sequence[Mutation],
+        mutations: Iterable[Mutation],
         conditions: Mapping[str, int] | None = None,
         *,
         transaction_id: str | None = None,
@@ -80,7 +81,7 @@ class Client:
 
         A `transaction_id` takes effect at most once per keyspace within 24 hours.
         """
-        request = encode_commit_request(transaction_id or uuid.uuid4().hex, conditions or {}, mutations)
+        request = encode_commit_request(transaction_id or uuid.uuid4().hex, conditions or {}, list(mutations))
         return self._send_commit(request, timeout)
 
     def _send_commit(self, request: JsonObject, timeout: float | None) -> CommitResult:
@@ -175,7 +176,7 @@ class Client:
 
     def run_transaction(
         self,
-        keys: Sequence[str],
+        keys: Iterable[str],
         build_mutations: Callable[[list[Record]], Sequence[Mutation]],
         *,
         transaction_id: str | None = None,
@@ -193,7 +194,7 @@ class Client:
         """
         run_id = transaction_id or uuid.uuid4().hex
         try:
-            return self._run_rounds(run_id, keys, build_mutations, is_id_generated=not transaction_id)
+            return self._run_rounds(run_id, list(keys), build_mutations, is_id_generated=not transaction_id)
         except TwinstoreError as error:
             if error.code != "already_exists":
                 error.transaction_id = run_id
@@ -223,6 +224,7 @@ class Client:
             build_error = None
             try:
                 mutations = list(build_mutations(list(current_round.records)))
+                check_mutations(mutations, "mutations")
                 request = encode_commit_request(round_id, conditions, mutations)
             except Exception as error:
                 build_error = error

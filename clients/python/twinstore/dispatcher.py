@@ -7,6 +7,7 @@ import queue
 import random
 import threading
 import time
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -43,12 +44,12 @@ PROBE_TIMEOUT_SECONDS = 2
 class ClientConfig:
     """The contents of client.json."""
 
-    sites: dict[str, list[str]]
-    ca_file: str
+    sites: Mapping[str, Sequence[str]]
+    ca_file: str | Path
     token: str = ""
     home_site: str = ""
     office: str = ""
-    crl_file: str = ""
+    crl_file: str | Path = ""
 
     def __post_init__(self) -> None:
         if not self.sites or not all(self.sites.values()):
@@ -115,7 +116,7 @@ class Dispatcher:
 
     def __init__(self, config: ClientConfig, priority: Priority | None) -> None:
         urls = [url for site_urls in config.sites.values() for url in site_urls]
-        self.pool = ConnectionPool(config.ca_file, config.crl_file, self._leave_node, urls)
+        self.pool = ConnectionPool(str(config.ca_file), str(config.crl_file), self._leave_node, urls)
         names = sorted(config.sites, key=lambda name: (name != config.home_site, random.random()))
         self._sites = [
             Site(name, list(config.sites[name]), random.randrange(len(config.sites[name]))) for name in names

@@ -5,6 +5,8 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from .type_check import build_checker
+
 Value = str | bytes | int
 JsonObject = dict[str, Any]
 
@@ -47,6 +49,7 @@ class Delete:
 
 
 Mutation = Put | Add | Delete
+check_mutations = build_checker(list[Mutation])
 
 
 @dataclass(frozen=True)
@@ -86,9 +89,7 @@ def encode_value(value: Value) -> JsonObject:
         return {"text": value}
     if isinstance(value, bytes):
         return {"data": base64.b64encode(value).decode()}
-    if isinstance(value, int) and not isinstance(value, bool):
-        return {"integer": str(value)}
-    raise TypeError(f"value has type {type(value).__name__}; expected str, bytes or int")
+    return {"integer": str(value)}
 
 
 def encode_mutation(mutation: Mutation) -> JsonObject:
@@ -99,7 +100,6 @@ def encode_mutation(mutation: Mutation) -> JsonObject:
             return {"key": key, "add": {"delta": str(delta), "returnValue": return_value}}
         case Delete(key):
             return {"key": key, "delete": {}}
-    raise TypeError(f"mutation has type {type(mutation).__name__}; expected Put, Add or Delete")
 
 
 def encode_commit_request(

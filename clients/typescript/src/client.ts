@@ -12,7 +12,7 @@ import {
 } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 
-import type { ClientConfig } from "./config.js";
+import { checkClientConfig, type ClientConfig } from "./config.js";
 import { Dispatcher } from "./dispatcher.js";
 import { createRefusal, getRetryAfterMs, isOutcomeUnknown, setTransactionId } from "./errors.js";
 import {
@@ -23,10 +23,19 @@ import {
   type ReadChangesResponse,
   type Record,
   RecordService,
-  type ScanRequestSchema,
+  ScanRequestSchema,
   type ScanResponse,
 } from "./generated/twinstore/v1/record_pb.js";
 import { RoundCache } from "./round-cache.js";
+import {
+  buildArrayChecker,
+  buildChoiceChecker,
+  buildObjectChecker,
+  checkFunction,
+  checkMessage,
+  checkNumber,
+  checkString,
+} from "./type-check.js";
 
 /** The server releases a snapshot after this long without a page. */
 const MAX_PAGE_PAUSE_MS = 60_000;
@@ -43,14 +52,10 @@ export interface ClientOptions {
 
 type Mutations = MessageInitShape<typeof MutationSchema>[];
 
-/** Refuses a string with half a surrogate pair, which the UTF-8 encoder would replace with U+FFFD. */
-function checkStrings(value: unknown, path: string): void {
-  if (typeof value === "string" && /\p{Surrogate}/u.test(value)) {
-    throw createRefusal(`${path} has a lone surrogate; expected well-formed Unicode`, Code.InvalidArgument);
-  }
-  if (typeof value !== "object" || value === null || ArrayBuffer.isView(value)) return;
-  for (const [name, member] of Object.entries(value)) checkStrings(member, `${path}.${name}`);
-}
+const checkClientOptions = buildObjectChecker({
+  priority: buildChoiceChecker(["counter", "batch", "report"]),
+  timeoutMs: checkNumber,
+});
 
 /** Whether a request could not be encoded, or the server refused its content. It applied nothing. */
 function isContentError(error: unknown): boolean {
@@ -66,6 +71,8 @@ export class Client {
   private readonly roundCache = new RoundCache();
 
   constructor(config: ClientConfig, options: ClientOptions = {}) {
+    checkClientConfig(config, "config");
+    checkClientOptions(options, "options");
     this.dispatcher = new Dispatcher(config, options.priority);
     this.timeoutMs = options.timeoutMs ?? 3000;
   }
@@ -93,6 +100,7 @@ export class Client {
    * early releases the snapshot. It starts at `range.pageToken`, which may be a partition token.
    */
   scan(range: MessageInitShape<typeof ScanRequestSchema>): AsyncGenerator<Record> {
+    checkMessage(ScanRequestSchema, range, "range");
     // The caller may change `range` before the first page, or between pages.
     return this.scanRecords({ ...range });
   }
@@ -118,8 +126,9 @@ export class Client {
   }
 
   /** Returns one page, by default of 20 records, and keeps no snapshot. To go on, pass its nextStartKey as startKey. */
-  search(range: MessageInitShape<typeof ScanRequestSchema>): Promise<ScanResponse> {
-    return this.callMethod(RecordService.method.scan, { ...range, limit: range.limit || 20, singlePage: true });
+  async search(range: MessageInitShape<typeof ScanRequestSchema>): Promise<ScanResponse> {
+    checkMessage(ScanRequestSchema, range, "range");
+    return await this.callMethod(RecordService.method.scan, { ...range, limit: range.limit || 20, singlePage: true });
   }
 
   /** Retries a busy page after the first while the snapshot lasts, because a new scan would add more load. */
@@ -186,6 +195,9 @@ export class Client {
     buildMutations: (records: Record[]) => Mutations | Promise<Mutations>,
     transactionId?: string,
   ): Promise<CommitResponse> {
+    buildArrayChecker(checkString)(keys, "keys");
+    checkFunction(buildMutations, "buildMutations");
+    if (transactionId !== undefined) checkString(transactionId, "transactionId");
     const runId = transactionId || randomUUID();
     try {
       return await this.runRounds(runId, [...keys], buildMutations, !transactionId);
@@ -276,10 +288,10 @@ export class Client {
     timeoutMs = this.timeoutMs,
   ): Promise<MessageShape<Output>> {
     const isReadOnly = /^(Get|List|Read|Scan$)/.test(method.name);
+    checkMessage(method.input, request, "request");
+    checkNumber(timeoutMs, "timeoutMs");
     // Every attempt sends this copy, because the caller may change `request` or its buffers during the call.
-    const original = create(method.input, request);
-    checkStrings(original, "request");
-    const body = toBinary(method.input, original);
+    const body = toBinary(method.input, create(method.input, request));
     const message = fromBinary(method.input, body);
     return await this.dispatcher.dispatchCall({
       send: async (transport, options) => {

@@ -1,6 +1,8 @@
 import { readFileSync } from "node:fs";
 import { dirname, resolve } from "node:path";
 
+import { buildArrayChecker, buildMapChecker, buildObjectChecker, checkNumber, checkString } from "./type-check.js";
+
 /** The contents of client.json. */
 export interface ClientConfig {
   sites: Record<string, string[]>;
@@ -11,6 +13,16 @@ export interface ClientConfig {
   home_site?: string;
   office?: string;
 }
+
+export const checkClientConfig = buildObjectChecker({
+  version: checkNumber,
+  sites: buildMapChecker(buildArrayChecker(checkString)),
+  ca_file: checkString,
+  crl_file: checkString,
+  token: checkString,
+  home_site: checkString,
+  office: checkString,
+});
 
 /** A relative `ca_file` or `crl_file` is resolved against the directory of `path`. */
 export function readClientConfig(path: string): ClientConfig {

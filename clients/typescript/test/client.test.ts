@@ -284,6 +284,41 @@ void test("scans of partition tokens yield each record once", async () => {
   await assert.rejects(client.scan({ prefix, partitionCount: 4 }).next(), { code: Code.InvalidArgument });
 });
 
+void test("an argument of the wrong type and an unknown name are refused", async (context) => {
+  const { mock } = context.mock.method(Dispatcher.prototype, "dispatchCall");
+  const untyped = client as unknown as Record<string, (...values: unknown[]) => unknown>;
+  const makeRequest = (operation: unknown) => ({ transactionId: "id", mutations: [{ key: "north/a", operation }] });
+  const calls: [string, unknown[], RegExp][] = [
+    ["scan", ["north/"], /range has type string/],
+    ["scan", [], /range has type undefined/],
+    ["scan", [{ prefx: "north/" }], /range.prefx is unknown/],
+    ["scan", [Promise.resolve({ prefix: "north/" })], /range has type Promise/],
+    ["search", [["north/"]], /range has type Array/],
+    ["search", [{ prefix: null }], /range.prefix has type null/],
+    ["search", [{ limit: "5" }], /range.limit has type string/],
+    ["get", ["north/a"], /keys has type string/],
+    ["get", [["north/a"], { timeoutMs: 1 }], /timeoutMs has type Object/],
+    ["commit", [{ condition: [] }], /request.condition is unknown/],
+    ["commit", [{ conditions: [{ key: "north/a", version: 2 ** 60 }] }], /conditions.0.version has type number/],
+    ["commit", [makeRequest({ put: "text" })], /operation.put is unknown/],
+    ["commit", [makeRequest({ value: {} })], /operation.case has type undefined/],
+    ["commit", [makeRequest({ case: "add", value: 5n })], /operation.value has type bigint/],
+    ["commit", [makeRequest({ case: "put", value: { kind: { case: "data", value: "text" } } })], /expected a Uint8Array/],
+    ["getTransaction", [17, "north/a"], /transactionId has type number/],
+    ["readChanges", [{ prefix: "north/" }], /prefix has type Object/],
+    ["runTransaction", ["north/a", () => []], /keys has type string/],
+    ["runTransaction", [["north/a"], []], /buildMutations has type Array/],
+    ["runTransaction", [["north/a"], () => [], 0], /transactionId has type number/],
+    ["callMethod", [AdminService.method.getStatus, { omitVolumes: "false" }], /omitVolumes has type string/],
+  ];
+  for (const [method, values, message] of calls) {
+    await assert.rejects(async () => await untyped[method](...values), { code: Code.InvalidArgument, message });
+  }
+  assert.throws(() => new Client(config, { timeout: 1 } as object), /options.timeout is unknown/);
+  assert.throws(() => new Client({ ...config, ...{ homeSite: "north" } }), /config.homeSite is unknown/);
+  assert.equal(mock.callCount(), 0);
+});
+
 void test("a lone surrogate is refused", async () => {
   const key = "state/typescript/\u{20BB7}";
   await assert.rejects(
