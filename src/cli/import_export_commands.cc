@@ -16,6 +16,7 @@
 #include "cli/command.h"
 #include "cli/path_argument.h"
 #include "cli/progress_printer.h"
+#include "cli/rejects_file.h"
 #include "cli/termination.h"
 #include "client/importer.h"
 #include "client/record_file.h"
@@ -33,11 +34,13 @@ struct FileArguments {
   std::string format_name;
   std::string delimiter = ",";
   bool should_overwrite = false;
+  bool ignores_versions = false;
+  std::string rejects_path;
 
   [[nodiscard]] RecordFormat get_format() const {
     const bool has_csv_name = absl::AsciiStrToLower(path).ends_with(".csv");
     return {format_name.empty() ? has_csv_name : format_name == "csv",
-            delimiter == "tab" ? '\t' : delimiter[0]};
+            delimiter == "tab" ? '\t' : delimiter[0], should_overwrite && !ignores_versions};
   }
 };
 
@@ -75,7 +78,8 @@ Result<uint64_t> validate_file(const FileArguments& arguments, BlockingClient& c
   if (!routes) return tl::unexpected(routes.error());
   uint64_t row_count = 0;
   std::set<std::string, std::less<>> keyspaces;
-  const auto validate_row = [&](uint64_t line_number, const v1::Record& record) -> Result<> {
+  const auto validate_row = [&](const RecordRow& row) -> Result<> {
+    const auto& [line_number, record, expected_version] = row;
     progress.print_progress("checked {} rows", ++row_count);
     if (!is_writable(*routes, record.key())) {
       return make_error(ErrorCode::kPermissionDenied, "{}:{}: the token may not write key {}", arguments.path,
@@ -102,9 +106,9 @@ Result<LastLineNumbers> find_repeated_keys(const FileArguments& arguments, std::
   LastLineNumbers last_line_numbers;
   std::ranges::sort(key_hashes);
   if (std::ranges::adjacent_find(key_hashes) == key_hashes.end()) return last_line_numbers;
-  const auto add_row = [&](uint64_t line_number, const v1::Record& record) -> Result<> {
-    if (std::ranges::equal_range(key_hashes, std::hash<std::string>()(record.key())).size() > 1)
-      last_line_numbers[record.key()] = line_number;
+  const auto add_row = [&](const RecordRow& row) -> Result<> {
+    if (std::ranges::equal_range(key_hashes, std::hash<std::string>()(row.record.key())).size() > 1)
+      last_line_numbers[row.record.key()] = row.line_number;
     return {};
   };
   return read_record_file(arguments.path, arguments.get_format(), add_row).map([&] {
@@ -118,6 +122,20 @@ auto read_file_identity(const std::string& path) {
   std::ignore = stat(path.c_str(), &status);
   return std::tuple(status.st_dev, status.st_ino, status.st_size, status.st_mtim.tv_sec,
                     status.st_mtim.tv_nsec);
+}
+
+std::string describe_conflict(const FileArguments& arguments, const RecordRow& row, uint64_t stored_version) {
+  if (!arguments.should_overwrite) return "has another value in the cluster or in an earlier row";
+  if (!row.expected_version) return "changed during the import";
+  if (stored_version == 0) return fmt::format("is absent, and the row has version {}", *row.expected_version);
+  return fmt::format("has version {}, and the row has {}", stored_version, *row.expected_version);
+}
+
+// "plates.csv" becomes "plates.import-HEX-rejects.csv".
+std::filesystem::path get_rejects_path(const FileArguments& arguments, const std::string& job_id) {
+  if (!arguments.rejects_path.empty()) return arguments.rejects_path;
+  std::filesystem::path path = arguments.path;
+  return path.replace_extension(job_id + "rejects" + path.extension().string());
 }
 
 Result<int> import_file(const FileArguments& arguments) {
@@ -142,20 +160,27 @@ Result<int> import_file(const FileArguments& arguments) {
                  fmt::format("{} rows as {} from {}", *row_count, job_id, arguments.path));
   if (const Result<> unchanged = check_file_unchanged(); !unchanged)
     return make_error(unchanged.error().code, "{}\nNothing was imported.", unchanged.error().message);
-  Importer importer(**client, arguments.client->get_call_options(), job_id, arguments.should_overwrite,
-                    [&](const std::string& message) { progress.print_progress("{}", message); });
+  RejectsFile rejects(get_rejects_path(arguments, job_id), arguments.get_format());
+  const auto reject_row = [&](const RecordRow& row, uint64_t stored_version) {
+    fmt::print(stderr, "{}:{}: skipped, because {} {}\n", arguments.path, row.line_number,
+               quote_text(row.record.key()), describe_conflict(arguments, row, stored_version));
+    return rejects.append_row(row);
+  };
+  Importer importer(
+      **client, arguments.client->get_call_options(), job_id, arguments.should_overwrite,
+      [&](const std::string& message) { progress.print_progress("{}", message); }, reject_row);
   const ImportCounts& counts = importer.get_counts();
-  const auto import_row = [&](uint64_t line_number, v1::Record record) -> Result<> {
+  const auto import_row = [&](RecordRow row) -> Result<> {
     progress.print_progress("imported {} of {} rows",
                             counts.written_count + counts.unchanged_count + counts.conflict_count,
                             *row_count);
     // Writing a superseded row would take the record through that value again in every rerun.
-    if (const auto last = repeated_keys->find(record.key());
-        last != repeated_keys->end() && line_number < last->second) {
+    if (const auto last = repeated_keys->find(row.record.key());
+        last != repeated_keys->end() && row.line_number < last->second) {
       importer.skip_row();
       return {};
     }
-    return importer.add_row(line_number, std::move(record));
+    return importer.add_row(row.line_number, std::move(row.record), row.expected_version);
   };
   const Result<> imported = read_record_file(arguments.path, arguments.get_format(), import_row)
                                 .and_then(check_file_unchanged)
@@ -173,11 +198,9 @@ Result<int> import_file(const FileArguments& arguments) {
                counts.unchanged_count, counts.conflict_count);
   }
   if (counts.conflict_count == 0) return 0;
-  fmt::print(
-      stderr,
-      "twinstore: {}:{}: skipped, because the key has another value in the cluster or in an earlier row; "
-      "--overwrite replaces such records\n",
-      arguments.path, counts.first_conflict_line);
+  fmt::print(stderr,
+             "twinstore: the skipped rows are in {}; importing that file with --overwrite{} writes them\n",
+             rejects.get_path().string(), arguments.get_format().reads_versions ? " --ignore-versions" : "");
   return kExitConditionFailed;
 }
 
@@ -191,7 +214,7 @@ Result<uint64_t> write_records(const FileArguments& arguments, v1::ScanRequest r
   const RecordFormat format = arguments.get_format();
   std::string text = format_file_header(format);
   const auto write_page = [&](const v1::ScanResponse& page) -> Result<> {
-    for (const v1::Record& record : page.records()) append_record(record, format, text);
+    for (const v1::Record& record : page.records()) append_record(record, record.version(), format, text);
     if (std::fwrite(text.data(), 1, text.size(), output) != text.size() || std::fflush(output) != 0) {
       return make_error(ErrorCode::kInternal, "cannot write the export: {}", get_errno_message());
     }
@@ -263,7 +286,18 @@ void add_import_export_commands(CLI::App& app) {
   CLI::App* import_command = app.add_subcommand("import", "Write the records of a JSON Lines or CSV file");
   import_command->footer(
       "Exit codes: 0 done, 1 nothing imported, 2 conflicting rows skipped, 3 interrupted.");
-  const auto import_arguments = add_file_options(*import_command, "Replace records that have another value");
+  const auto import_arguments = add_file_options(
+      *import_command,
+      "Replace records that have another value, unless their version differs from the row's");
+  import_command
+      ->add_flag("--ignore-versions", import_arguments->ignores_versions,
+                 "Also replace records that were changed or deleted since their rows were exported")
+      ->needs("--overwrite");
+  import_command
+      ->add_option("--rejects", import_arguments->rejects_path,
+                   "A new file for the skipped rows; if unset, one beside FILE")
+      ->check(check_path_argument)
+      ->check(CLI::NonexistentPath);
   import_command->add_option("FILE", import_arguments->path, "The input file")
       ->check(check_path_argument)
       ->required();

@@ -43,17 +43,17 @@ void ImportCounts::add_counts(const ImportCounts& other) {
   written_count += other.written_count;
   unchanged_count += other.unchanged_count;
   conflict_count += other.conflict_count;
-  first_conflict_line = std::min(first_conflict_line, other.first_conflict_line);
   max_version = std::max(max_version, other.max_version);
 }
 
 Importer::Importer(BlockingClient& client, CallOptions options, std::string job_id, bool should_overwrite,
-                   WaitObserver report_wait)
+                   WaitObserver report_wait, ConflictHandler handle_conflict)
     : client_(client),
       options_(options),
       job_id_(std::move(job_id)),
       should_overwrite_(should_overwrite),
-      report_wait_(std::move(report_wait)) {}
+      report_wait_(std::move(report_wait)),
+      handle_conflict_(std::move(handle_conflict)) {}
 
 Result<std::span<Importer::Partition>> Importer::get_partitions(std::string_view keyspace) {
   if (const auto found = keyspace_partitions_.find(keyspace); found != keyspace_partitions_.end())
@@ -69,7 +69,8 @@ Result<std::span<Importer::Partition>> Importer::get_partitions(std::string_view
   });
 }
 
-Result<> Importer::add_row(uint64_t line_number, v1::Record record) {
+Result<> Importer::add_row(uint64_t line_number, v1::Record record,
+                           std::optional<uint64_t> expected_version) {
   const Result<std::span<Partition>> partitions = get_partitions(get_keyspace_name(record.key()));
   if (!partitions) return tl::unexpected(partitions.error());
   Partition& partition = (*partitions)[get_volume_index(record.key(), partitions->size())];
@@ -80,7 +81,7 @@ Result<> Importer::add_row(uint64_t line_number, v1::Record record) {
   }
   partition.byte_count += size;
   partition.keys.insert(record.key());
-  partition.rows.push_back({line_number, std::move(record)});
+  partition.rows.push_back({line_number, std::move(record), expected_version});
   const bool is_full = partition.rows.size() == kMaxBatchRows || partition.byte_count >= max_bytes;
   return is_full ? start_batch(partition) : Result<>();
 }
@@ -102,9 +103,14 @@ Result<> Importer::wait_for_oldest_batch() {
     const std::scoped_lock lock(mutex_);
     if (!busy_message_.empty()) report_wait_("waiting: " + std::exchange(busy_message_, {}));
   }
-  const Result<ImportCounts> counts = batches_.front().get();
+  const Result<BatchResult> result = batches_.front().get();
   batches_.pop_front();
-  return counts.map([this](const ImportCounts& batch_counts) { counts_.add_counts(batch_counts); });
+  if (!result) return tl::unexpected(result.error());
+  counts_.add_counts(result->counts);
+  for (const auto& [row, stored_version] : result->conflicts) {
+    if (Result<> handled = handle_conflict_(row, stored_version); !handled) return handled;
+  }
+  return {};
 }
 
 Result<> Importer::start_batch(Partition& partition) {
@@ -127,84 +133,101 @@ Result<> Importer::start_batch(Partition& partition) {
   return {};
 }
 
-Result<ImportCounts> Importer::run_batch(std::span<const Row> rows) {
+Result<Importer::BatchResult> Importer::run_batch(std::span<const Row> rows) {
   std::unique_lock lock(mutex_);
   if (!first_error_) {
     lock.unlock();
-    Result<ImportCounts> counts = write_batch(rows);
-    if (counts) return counts;
+    Result<BatchResult> result = write_batch(rows);
+    if (result) return result;
     lock.lock();
-    if (!first_error_) first_error_ = counts.error();
+    if (!first_error_) first_error_ = result.error();
   }
   return tl::unexpected(*first_error_);
 }
 
-Result<ImportCounts> Importer::write_batch(std::span<const Row> rows) {
+Result<Importer::BatchResult> Importer::write_batch(std::span<const Row> rows) {
   const auto should_retry = [this](const Error& refusal) {
     const std::scoped_lock lock(mutex_);
     busy_message_ = refusal.message;
     return !first_error_;
   };
-  Result<ImportCounts> counts = retry_while_busy([&] { return commit_rows(rows); }, should_retry);
-  if (counts) return counts;
-  if (counts.error().code != ErrorCode::kInvalidArgument || rows.size() == 1) {
-    return make_error(counts.error().code, "the batch from line {}: {}", rows.front().line_number,
-                      counts.error().message);
+  Result<BatchResult> result = retry_while_busy([&] { return commit_rows(rows); }, should_retry);
+  if (result) return result;
+  if (result.error().code != ErrorCode::kInvalidArgument || rows.size() == 1) {
+    return make_error(result.error().code, "the batch from line {}: {}", rows.front().line_number,
+                      result.error().message);
   }
   // The stored values may exceed the size of one Get; otherwise this finds the refused row.
-  counts = write_batch(rows.first(rows.size() / 2));
-  if (!counts) return counts;
-  return write_batch(rows.subspan(rows.size() / 2)).map([&](ImportCounts second_half) {
-    second_half.add_counts(*counts);
-    return second_half;
+  result = write_batch(rows.first(rows.size() / 2));
+  if (!result) return result;
+  return write_batch(rows.subspan(rows.size() / 2)).map([&](BatchResult second_half) {
+    result->counts.add_counts(second_half.counts);
+    std::ranges::move(second_half.conflicts, std::back_inserter(result->conflicts));
+    return std::move(*result);
   });
 }
 
 Result<v1::GetResponse> Importer::read_rows(std::span<const Row> rows) {
-  if (is_inserting_ && std::ranges::all_of(rows, [](const Row& row) { return row.record.has_value(); })) {
-    v1::GetResponse absent;
-    for (const Row& row : rows) absent.add_records()->set_key(row.record.key());
-    return absent;
-  }
   v1::GetRequest request;
   size_t byte_count = 0;
   for (const Row& row : rows) {
     request.add_keys(row.record.key());
     byte_count += row.record.ByteSizeLong();
   }
-  Result<v1::GetResponse> stored =
-      read_window_.run_call(byte_count, [&] { return client_.get(request, options_); });
-  if (stored) is_inserting_ = are_all_absent(*stored);
-  return stored;
+  return read_window_.run_call(byte_count, [&] { return client_.get(request, options_); });
 }
 
-ImportCounts Importer::plan_commit(std::span<const Row> rows, const v1::GetResponse& stored,
-                                   v1::CommitRequest& request) const {
-  ImportCounts counts;
+Importer::BatchResult Importer::plan_commit(std::span<const Row> rows, const v1::GetResponse& stored,
+                                            std::span<const uint64_t> first_versions,
+                                            v1::CommitRequest& request) const {
+  BatchResult result;
   // Only written rows need a condition. One on a skipped row would let a busy record starve the batch.
   request.clear_conditions();
   for (size_t index = 0; index < rows.size(); ++index) {
+    const Row& row = rows[index];
     const v1::Record& record = stored.records().at(static_cast<int>(index));
-    if (is_same_value(record.value(), rows[index].record.value())) {
-      ++counts.unchanged_count;
-    } else if (record.version() != 0 && !should_overwrite_) {
-      counts.add_counts({.conflict_count = 1, .first_conflict_line = rows[index].line_number});
+    const uint64_t version = record.version();
+    if (is_same_value(record.value(), row.record.value())) {
+      ++result.counts.unchanged_count;
+    } else if ((version != 0 && !should_overwrite_) || version != row.expected_version.value_or(version) ||
+               (!first_versions.empty() && version != first_versions[index])) {
+      ++result.counts.conflict_count;
+      if (handle_conflict_) result.conflicts.emplace_back(row, version);
     } else {
-      ++counts.written_count;
+      ++result.counts.written_count;
+      // Without it, a delayed commit of an interrupted import would replace later writes.
       v1::Condition& condition = *request.add_conditions();
       condition.set_key(record.key());
-      condition.set_version(record.version());
-      add_mutation(rows[index].record, request);
+      condition.set_version(version);
+      add_mutation(row.record, request);
     }
   }
-  return counts;
+  return result;
 }
 
-Result<ImportCounts> Importer::commit_rows(std::span<const Row> rows) {
+Result<Importer::BatchResult> Importer::commit_rows(std::span<const Row> rows) {
+  BatchResult result;
+  std::vector<uint64_t> first_versions;
+  const auto plan_from_read = [&](const v1::GetResponse& stored, v1::CommitRequest& request) {
+    is_inserting_ = are_all_absent(stored);
+    result = plan_commit(rows, stored, first_versions, request);
+    if (!handle_conflict_ || !first_versions.empty()) return;
+    for (const v1::Record& record : stored.records()) first_versions.push_back(record.version());
+  };
+  const auto is_insertion = [](const Row& row) {
+    return row.record.has_value() && row.expected_version.value_or(0) == 0;
+  };
   v1::CommitRequest first_request;
-  Result<ImportCounts> counts = read_rows(rows).map(
-      [&](const v1::GetResponse& stored) { return plan_commit(rows, stored, first_request); });
-  if (!counts || counts->written_count == 0) return counts;
+  if (is_inserting_ && std::ranges::all_of(rows, is_insertion)) {
+    v1::GetResponse absent;
+    for (const Row& row : rows) absent.add_records()->set_key(row.record.key());
+    result = plan_commit(rows, absent, {}, first_request);
+  } else if (const Result<v1::GetResponse> stored = read_rows(rows)) {
+    plan_from_read(*stored, first_request);
+  } else {
+    return tl::unexpected(stored.error());
+  }
+  if (result.counts.written_count == 0) return result;
   first_request.set_transaction_id(job_id_ + client_.generate_transaction_id());
   const auto commit_batch = [&]() -> Result<v1::CommitResponse> {
     Result<v1::CommitResponse> response = client_.commit(first_request, options_);
@@ -215,16 +238,15 @@ Result<ImportCounts> Importer::commit_rows(std::span<const Row> rows) {
     transaction.build_mutations = [&](const v1::GetResponse& stored, v1::CommitRequest& request) -> Result<> {
       // The id is never run again, so the keyspaces of skipped rows need no outcome.
       request.set_omits_condition_keyspaces(true);
-      is_inserting_ = are_all_absent(stored);
-      counts = plan_commit(rows, stored, request);
+      plan_from_read(stored, request);
       return {};
     };
     return client_.run_transaction(std::move(transaction), options_);
   };
   return write_window_.run_call(first_request.ByteSizeLong(), commit_batch)
       .map([&](const v1::CommitResponse& response) {
-        if (counts->written_count > 0) counts->max_version = response.version();
-        return *counts;
+        if (result.counts.written_count > 0) result.counts.max_version = response.version();
+        return std::move(result);
       });
 }
 

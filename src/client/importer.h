@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "client/blocking_client.h"
+#include "client/record_row.h"
 #include "client/transfer_window.h"
 
 namespace twinstore {
@@ -22,9 +23,8 @@ struct ImportCounts {
   uint64_t written_count = 0;
   // Rows whose record already had the same value.
   uint64_t unchanged_count = 0;
-  // Rows skipped because their record has another value, and the lowest line number among them.
+  // Rows skipped because their record has another value, or not the expected version.
   uint64_t conflict_count = 0;
-  uint64_t first_conflict_line = UINT64_MAX;
   // Of the transactions that wrote rows.
   uint64_t max_version = 0;
 
@@ -37,15 +37,19 @@ class Importer {
  public:
   // Receives a progress message. It runs on the thread that adds rows.
   using WaitObserver = std::function<void(const std::string&)>;
+  // Receives a skipped row, and the version of its record. It runs on the thread that adds rows.
+  using ConflictHandler = std::function<Result<>(const RecordRow& row, uint64_t stored_version)>;
 
   // `options.timeout` limits how long one batch may fail for reasons other than a busy cluster. While batches
   // wait for a busy cluster, `report_wait` is called once a second. The first batch that fails, as on a full
-  // disk, stops the others. Every transaction id starts with `job_id`.
+  // disk, stops the others. Every transaction id starts with `job_id`. With `handle_conflict`, a row whose
+  // record changes between its read and its commit is skipped; without, its batch is read again.
   Importer(BlockingClient& client, CallOptions options, std::string job_id, bool should_overwrite,
-           WaitObserver report_wait);
+           WaitObserver report_wait, ConflictHandler handle_conflict = nullptr);
 
   // A record without a value deletes its key. Blocks while too many batches are unfinished.
-  Result<> add_row(uint64_t line_number, v1::Record record);
+  Result<> add_row(uint64_t line_number, v1::Record record,
+                   std::optional<uint64_t> expected_version = std::nullopt);
   // Counts a row as unchanged.
   void skip_row() { ++counts_.unchanged_count; }
   // Writes the remaining rows and waits for all batches.
@@ -54,11 +58,13 @@ class Importer {
   [[nodiscard]] const ImportCounts& get_counts() const { return counts_; }
 
  private:
-  struct Row {
-    uint64_t line_number = 0;
-    v1::Record record;
+  using Row = RecordRow;
+  struct BatchResult {
+    ImportCounts counts;
+    // Each skipped row, and the version of its record.
+    std::vector<std::pair<Row, uint64_t>> conflicts;
   };
-  using Batch = std::shared_future<Result<ImportCounts>>;
+  using Batch = std::shared_future<Result<BatchResult>>;
   // A share of one volume's keys, so that a batch is one log entry and goes straight to the owner.
   struct Partition {
     std::vector<Row> rows;
@@ -73,20 +79,21 @@ class Importer {
   Result<> wait_for_oldest_batch();
   Result<> start_batch(Partition& partition);
   // Returns the first error of any batch, and then writes nothing.
-  [[nodiscard]] Result<ImportCounts> run_batch(std::span<const Row> rows);
-  [[nodiscard]] Result<ImportCounts> write_batch(std::span<const Row> rows);
-  [[nodiscard]] Result<ImportCounts> commit_rows(std::span<const Row> rows);
-  // Returns the stored records of `rows`, or presumes that they are absent if that writes every row.
+  [[nodiscard]] Result<BatchResult> run_batch(std::span<const Row> rows);
+  [[nodiscard]] Result<BatchResult> write_batch(std::span<const Row> rows);
+  [[nodiscard]] Result<BatchResult> commit_rows(std::span<const Row> rows);
   [[nodiscard]] Result<v1::GetResponse> read_rows(std::span<const Row> rows);
-  // Sets the conditions and mutations of `request` for the rows that must be written.
-  ImportCounts plan_commit(std::span<const Row> rows, const v1::GetResponse& stored,
-                           v1::CommitRequest& request) const;
+  // Sets the conditions and mutations of `request` for the rows that must be written. A row is skipped unless
+  // its record still has its entry of `first_versions`, which may be empty.
+  BatchResult plan_commit(std::span<const Row> rows, const v1::GetResponse& stored,
+                          std::span<const uint64_t> first_versions, v1::CommitRequest& request) const;
 
   BlockingClient& client_;
   CallOptions options_;
   std::string job_id_;
   bool should_overwrite_;
   WaitObserver report_wait_;
+  ConflictHandler handle_conflict_;
   ImportCounts counts_;
   // Guards `first_error_` and `busy_message_`.
   std::mutex mutex_;

@@ -65,8 +65,8 @@ std::string read_block(std::istream& input, RecordFormat format, std::string& te
 }
 
 struct ParsedBlock {
-  // Each record follows the number of the block's lines before it.
-  std::vector<std::pair<uint64_t, v1::Record>> records;
+  // Their line numbers count from 0 at the start of the block.
+  std::vector<RecordRow> rows;
   // If `status` is an error, the lines before the invalid row.
   uint64_t line_count = 0;
   Result<> status;
@@ -91,9 +91,10 @@ class BlockParser {
     return make_error(ErrorCode::kInvalidArgument, "the row is longer than {} bytes", kMaxRowBytes);
   }
 
-  Result<> add_record(Result<v1::Record> record) {
-    if (!record) return tl::unexpected(record.error());
-    block_.records.emplace_back(block_.line_count, std::move(*record));
+  Result<> add_row(Result<RecordRow> row) {
+    if (!row) return tl::unexpected(row.error());
+    row->line_number = block_.line_count;
+    block_.rows.push_back(std::move(*row));
     return {};
   }
 
@@ -101,7 +102,9 @@ class BlockParser {
     const std::string_view line = text.substr(0, text.find('\n'));
     text.remove_prefix(std::min(line.size() + 1, text.size()));
     return check_row_size(line.size())
-        .and_then([&] { return is_blank(line) ? Result<>() : add_record(parse_json_row(line)); })
+        .and_then([&] {
+          return is_blank(line) ? Result<>() : add_row(parse_json_row(line, format_.reads_versions));
+        })
         .map([&] { ++block_.line_count; });
   }
 
@@ -118,7 +121,7 @@ class BlockParser {
 
   Result<> add_csv_fields(const std::vector<std::string>& fields) {
     if (std::ranges::all_of(fields, is_blank)) return {};
-    if (block_.columns) return add_record(block_.columns->parse_row(fields));
+    if (block_.columns) return add_row(block_.columns->parse_row(fields, format_.reads_versions));
     return CsvColumns::parse_header(fields).map(
         [&](CsvColumns columns) { block_.columns = std::move(columns); });
   }
@@ -171,8 +174,9 @@ class RecordReader {
   Result<> handle_blocks(size_t remaining_count) {
     for (; pending_blocks_.size() > remaining_count; pending_blocks_.pop_front()) {
       ParsedBlock block = pending_blocks_.front().get();
-      for (auto& [line_offset, record] : block.records) {
-        if (auto handled = handler_(line_number_ + line_offset, std::move(record)); !handled) return handled;
+      for (RecordRow& row : block.rows) {
+        row.line_number += line_number_;
+        if (auto handled = handler_(std::move(row)); !handled) return handled;
       }
       line_number_ += block.line_count;
       if (!block.status) return fail_row(block.status.error().message);
@@ -205,7 +209,8 @@ std::string format_file_header(RecordFormat format) {
   return format.is_csv ? fmt::format("key{0}version{0}type{0}value\n", format.delimiter) : "";
 }
 
-void append_record(const v1::Record& record, RecordFormat format, std::string& output) {
+void append_record(const v1::Record& record, std::optional<uint64_t> version, RecordFormat format,
+                   std::string& output) {
   const v1::Value& value = record.value();
   std::string_view type = value.has_integer() ? "integer" : value.has_data() ? "data" : "text";
   std::string text = value.has_integer() ? std::to_string(value.integer())
@@ -213,8 +218,9 @@ void append_record(const v1::Record& record, RecordFormat format, std::string& o
                                          : value.text();
   if (!format.is_csv) {
     namespace json = boost::json;
-    fmt::format_to(std::back_inserter(output), "{{\"key\":{},\"version\":\"{}\",\"value\":{{\"{}\":",
-                   json::serialize(json::string_view(record.key())), record.version(), type);
+    fmt::format_to(std::back_inserter(output),
+                   "{{\"key\":{},{}\"value\":{{\"{}\":", json::serialize(json::string_view(record.key())),
+                   version ? fmt::format("\"version\":\"{}\",", *version) : "", type);
     output.append(json::serialize(json::string_view(text))).append("}}\n");
     return;
   }
@@ -223,7 +229,7 @@ void append_record(const v1::Record& record, RecordFormat format, std::string& o
     if (value.has_text()) type = "quoted_text";
   }
   fmt::format_to(std::back_inserter(output), "{1}{0}{2}{0}{3}{0}", format.delimiter,
-                 quote_csv_field(record.key()), record.version(), type);
+                 quote_csv_field(record.key()), version ? std::to_string(*version) : "", type);
   output.append(quote_csv_field(text)).append("\n");
 }
 

@@ -6,6 +6,7 @@
 #include <functional>
 #include <string>
 
+#include "client/record_row.h"
 #include "common/result.h"
 #include "twinstore/v1/record.pb.h"
 
@@ -18,10 +19,12 @@ struct RecordFormat {
   bool is_csv = false;
   // For writing. The reader takes it from the header.
   char delimiter = ',';
+  // For reading: whether a row's version becomes its `expected_version`.
+  bool reads_versions = false;
 };
 
-// Receives a record with a value, and the number of the line on which it starts.
-using RecordHandler = std::function<Result<>(uint64_t line_number, v1::Record record)>;
+// Receives a row whose record has a value.
+using RecordHandler = std::function<Result<>(RecordRow row)>;
 
 // Reads the file in bounded memory, and calls `handler` on this thread in the order of the rows. Stops at the
 // first error, the handler's included. An invalid row's error starts with "PATH:LINE: ".
@@ -31,6 +34,7 @@ Result<> read_record_file(const std::filesystem::path& path, RecordFormat format
 // The text that precedes the first record.
 std::string format_file_header(RecordFormat format);
 // Appends one row, with its line ending.
-void append_record(const v1::Record& record, RecordFormat format, std::string& output);
+void append_record(const v1::Record& record, std::optional<uint64_t> version, RecordFormat format,
+                   std::string& output);
 
 }  // namespace twinstore

@@ -53,9 +53,29 @@ Result<v1::Record> make_record(std::string_view key, std::string_view type, std:
   return record;
 }
 
+// An empty `version` is none.
+Result<RecordRow> make_row(Result<v1::Record> record, std::string_view version) {
+  if (!record) return tl::unexpected(record.error());
+  RecordRow row{.record = std::move(*record)};
+  if (version.empty()) return row;
+  const Result<int64_t> number = parse_integer(version);
+  if (!number || *number < 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "version is {}; expected the digits that export wrote, which a spreadsheet keeps only "
+                      "in a text column",
+                      quote_text(version));
+  }
+  row.expected_version = *number;
+  return row;
+}
+
+std::string get_json_text(const json::value& value) {
+  return value.is_string() ? std::string(value.get_string()) : json::serialize(value);
+}
+
 }  // namespace
 
-Result<v1::Record> parse_json_row(std::string_view line) {
+Result<RecordRow> parse_json_row(std::string_view line, bool reads_version) {
   json::error_code error;
   const json::value document = json::parse(line, error);
   if (error) {
@@ -80,8 +100,11 @@ Result<v1::Record> parse_json_row(std::string_view line) {
   const json::object* value = row->contains("value") ? row->at("value").if_object() : nullptr;
   if (key == nullptr || value == nullptr || value->size() != 1) return wrong_shape();
   const auto& [type, content] = *value->begin();
-  if (content.is_string()) return make_record(*key, type, content.get_string());
-  return type == "integer" ? make_record(*key, type, json::serialize(content)) : wrong_shape();
+  const json::value* field = reads_version ? row->if_contains("version") : nullptr;
+  const std::string version = field == nullptr ? "" : get_json_text(*field);
+  if (content.is_string()) return make_row(make_record(*key, type, content.get_string()), version);
+  if (type != "integer") return wrong_shape();
+  return make_row(make_record(*key, type, json::serialize(content)), version);
 }
 
 Result<CsvColumns> CsvColumns::parse_header(const std::vector<std::string>& names) {
@@ -107,12 +130,11 @@ Result<CsvColumns> CsvColumns::parse_header(const std::vector<std::string>& name
   return columns;
 }
 
-Result<v1::Record> CsvColumns::parse_row(const std::vector<std::string>& fields) const {
+Result<RecordRow> CsvColumns::parse_row(const std::vector<std::string>& fields, bool reads_version) const {
   std::string_view key;
   std::string_view value;
   std::string type = "text";
-  // The row is from an export, so its key is not a typing error.
-  bool has_version = false;
+  std::string_view version;
   for (size_t index = 0; index < std::max(fields.size(), names_.size()); ++index) {
     const std::string_view name = index < names_.size() ? names_[index] : std::string_view();
     if (index >= fields.size()) {
@@ -126,10 +148,11 @@ Result<v1::Record> CsvColumns::parse_row(const std::vector<std::string>& fields)
     }
     if (name == "key") key = fields[index];
     if (name == "type") type = normalize_name(fields[index]);
-    if (name == "version") has_version = !fields[index].empty();
+    if (name == "version") version = fields[index];
     if (name == "value") value = fields[index];
   }
-  if (!has_version && (key.ends_with(' ') || key.ends_with("\u00a0"))) {
+  // A row with a version is from an export, so its key is not a typing error.
+  if (version.empty() && (key.ends_with(' ') || key.ends_with("\u00a0"))) {
     return make_error(ErrorCode::kInvalidArgument,
                       "key {} ends with a space; remove it, or if it is intended give the row a version",
                       quote_text(key));
@@ -139,7 +162,7 @@ Result<v1::Record> CsvColumns::parse_row(const std::vector<std::string>& fields)
                       "the value and its column name start with a space; remove the spaces after delimiters, "
                       "or only the header's if values keep theirs");
   }
-  return make_record(key, type, value);
+  return make_row(make_record(key, type, value), reads_version ? version : "");
 }
 
 }  // namespace twinstore

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,13 +14,22 @@ namespace twinstore {
 // apostrophe before it. Such text has the type "quoted_text".
 inline constexpr std::string_view kFormulaPrefixes = "=+-@\t\r";
 
-Result<v1::Record> parse_json_row(std::string_view line);
+struct RecordRow {
+  // The line on which the row starts.
+  uint64_t line_number = 0;
+  v1::Record record;
+  // The version that the stored record must have; 0 means absent.
+  std::optional<uint64_t> expected_version = std::nullopt;
+};
+
+// Leaves the line number unset. Without `reads_version` it ignores the row's version, even an invalid one.
+Result<RecordRow> parse_json_row(std::string_view line, bool reads_version);
 
 // The positions of the columns of a CSV file.
 class CsvColumns {
  public:
   static Result<CsvColumns> parse_header(const std::vector<std::string>& names);
-  [[nodiscard]] Result<v1::Record> parse_row(const std::vector<std::string>& fields) const;
+  [[nodiscard]] Result<RecordRow> parse_row(const std::vector<std::string>& fields, bool reads_version) const;
 
  private:
   // Lower case; empty for a column that has no name.

@@ -19,8 +19,8 @@ class RecordFileTest : public testing::Test {
   std::string read_records(const std::string& contents, RecordFormat format) {
     EXPECT_TRUE(write_file_atomically(path, contents));
     std::string output;
-    const Result<> result = read_record_file(path, format, [&](uint64_t, const v1::Record& record) {
-      append_record(record, {}, output);
+    const Result<> result = read_record_file(path, format, [&](const RecordRow& row) {
+      append_record(row.record, row.expected_version, {}, output);
       return Result<>();
     });
     return result ? output : result.error().message;
@@ -43,8 +43,8 @@ TEST_F(RecordFileTest, EveryValueSurvivesARoundTrip) {
     std::string contents = format_file_header(format);
     for (v1::Record& record : records) {
       record.set_key("north/\"é\",\n ");
-      append_record(record, format, contents);
-      append_record(record, {}, expected);
+      append_record(record, 7, format, contents);
+      append_record(record, std::nullopt, {}, expected);
     }
     EXPECT_EQ(read_records(contents, format), expected);
     if (format.is_csv) EXPECT_THAT(contents, HasSubstr("\"'=1+1\""));
@@ -53,10 +53,26 @@ TEST_F(RecordFileTest, EveryValueSurvivesARoundTrip) {
 
 TEST_F(RecordFileTest, ReadsASpreadsheetFile) {
   EXPECT_EQ(read_records("\xEF\xBB\xBF Value ,KEY,\r\n\r\n,,\r\n007,north/a,", {.is_csv = true}),
-            "{\"key\":\"north/a\",\"version\":\"0\",\"value\":{\"text\":\"007\"}}\n");
+            "{\"key\":\"north/a\",\"value\":{\"text\":\"007\"}}\n");
   EXPECT_THAT(read_records("\t\n;\n\"key\";value\nnorth/a;1,5", {.is_csv = true}), HasSubstr("\"1,5\""));
   EXPECT_THAT(read_records("sep=;\r\nkey;value\r\nnorth/a;1,5\r\n", {.is_csv = true}), HasSubstr("\"1,5\""));
   EXPECT_THAT(read_records("sep=,\nkey,value\nnorth/a ,1\n", {.is_csv = true}), HasSubstr(":3: key"));
+}
+
+TEST_F(RecordFileTest, ReadsVersionsOnlyOnRequest) {
+  const RecordFormat csv{.is_csv = true, .reads_versions = true};
+  const std::string expected = R"({"key":"north/a","version":"0","value":{"text":""}}
+{"key":"north/b","value":{"text":""}}
+{"key":"north/c","version":"1799350000000001","value":{"text":""}}
+)";
+  EXPECT_EQ(read_records(expected, {.reads_versions = true}), expected);
+  EXPECT_EQ(read_records("key,version,value\nnorth/a,0,\nnorth/b,,\nnorth/c,1799350000000001,", csv),
+            expected);
+  for (const std::string version : {"1.79935E+15", "-1"}) {
+    const std::string contents = "key,version,value\nnorth/a," + version + ",x";
+    EXPECT_THAT(read_records(contents, csv), HasSubstr(":2: version is"));
+    EXPECT_THAT(read_records(contents, {.is_csv = true}), HasSubstr(R"("north/a","value")"));
+  }
 }
 
 TEST_F(RecordFileTest, NamesTheLineOfABadRow) {
@@ -107,8 +123,8 @@ TEST_F(RecordFileTest, BlocksKeepTheOrderOfRowsAndErrors) {
     while (contents.size() < 20 * kRecordFileBlockBytes) {
       record.set_key(fmt::format("north/{}", contents.size()));
       record.mutable_value()->set_text(std::string(contents.size() % 10007, 'x') + "\"\n");
-      append_record(record, format, contents);
-      append_record(record, {}, expected);
+      append_record(record, 7, format, contents);
+      append_record(record, std::nullopt, {}, expected);
     }
     EXPECT_TRUE(read_records(contents, format) == expected);
     const std::string invalid_rows = contents + "a\"b\n";

@@ -59,6 +59,36 @@ class CommandTest(MaintenanceTestCase):
         self.assertEqual(self.run_command("get north/kept/b --raw"), "edited")
         self.assertIn("1 written, 1 unchanged", self.run_command("import kept.csv --overwrite"))
 
+    def test_import_is_conditional_on_the_versions_of_an_export(self) -> None:
+        for extension in ("jsonl", "csv"):
+            prefix, path = f"north/edit-{extension}/", self.directory / f"edit.{extension}"
+            for name in ("deleted", "suspended", "untouched"):
+                self.run_command(f"put {prefix}{name} valid")
+            self.run_command(f"export {prefix} --output {path}")
+            self.run_command(f"put {prefix}suspended suspended")
+            self.run_command(f"delete {prefix}deleted")
+            path.write_text(path.read_text().replace("valid", "edited"))
+            output = self.run_command(f"import {path} --overwrite --rejects rejects.{extension}", exit_code=2)
+            self.assertIn("1 written, 0 unchanged, 2 in conflict", output)
+            self.assertRegex(output, r'deleted" is absent')
+            self.assertRegex(output, r'suspended" has version \d+, and the row has \d+')
+            self.assertEqual(re.findall(r'"(.*)"', self.run_command(f"scan {prefix}")), ["suspended", "edited"])
+            # The rejected rows keep their versions.
+            self.assertIn("2 in conflict", self.run_command(f"import rejects.{extension} --overwrite", exit_code=2))
+            self.assertIn("2 written", self.run_command(f"import rejects.{extension} --overwrite --ignore-versions"))
+
+    def test_import_names_and_saves_every_skipped_row(self) -> None:
+        rows = [f"state/plates/{index},{vin}\n" for vin in ("first", "second") for index in range(600)]
+        (self.directory / "plates.csv").write_text("key,value\n" + "".join(rows))
+        output = self.run_command("import plates.csv", exit_code=2)
+        self.assertEqual(sorted(map(int, re.findall(r"plates.csv:(\d+)", output))), list(range(602, 1202)))
+        [rejects_path] = self.directory.glob("plates.import-*-rejects.csv")
+        self.assertEqual(rejects_path.stat().st_mode & 0o777, 0o600)
+        self.assertIn("already exists", self.run_command(f"import plates.csv --rejects {rejects_path}", exit_code=105))
+        self.assertIn("--rejects", self.run_command("import plates.csv --rejects absent/rejects.csv", exit_code=3))
+        self.assertIn("600 rows: 600 written", self.run_command(f"import {rejects_path} --overwrite"))
+        self.assertEqual(self.run_command("get state/plates/599 --raw"), "second")
+
     def test_bad_row_stops_import_before_any_write(self) -> None:
         (self.directory / "bad.csv").write_text("key,value\nnorth/bad/a,1\nwest/bad/b,2\n")
         self.assertIn("bad.csv:3", self.run_command("import bad.csv", exit_code=1))

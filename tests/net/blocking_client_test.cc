@@ -21,13 +21,14 @@ namespace {
 // The only record that exists. It changes constantly, so every condition on it fails.
 constexpr const char* kBusyKey = "north/busy";
 
-std::string build_response(const std::string& target, const std::string& body) {
+// `busy_version` is the version of kBusyKey.
+std::string build_response(const std::string& target, const std::string& body, uint64_t busy_version) {
   if (v1::GetRequest request; target.ends_with("/Get") && request.ParseFromString(body)) {
     v1::GetResponse response;
     for (const std::string& key : request.keys()) {
       v1::Record& record = *response.add_records();
       record.set_key(key);
-      record.set_version(key == kBusyKey ? 1 : 0);
+      record.set_version(key == kBusyKey ? busy_version : 0);
     }
     return response.SerializeAsString();
   }
@@ -69,14 +70,13 @@ class BlockingClientTest : public ClusterFixture, public HttpHandler {
     }
     return [this, target = head.target](const std::string& body, const HttpResponder& respond) {
       uploaded_bytes += body.size();
-      if (target.ends_with("/Commit")) {
-        const std::scoped_lock lock(commits_mutex);
-        EXPECT_TRUE(commits.emplace_back().ParseFromString(body));
-      }
+      const std::scoped_lock lock(commits_mutex);
+      if (target.ends_with("/Commit")) EXPECT_TRUE(commits.emplace_back().ParseFromString(body));
       uplink_idle_time =
           std::max(uplink_idle_time, loop.now()) + upload_time_per_byte.load() * std::ssize(body);
-      loop.schedule(uplink_idle_time - loop.now(),
-                    [respond, reply = build_response(target, body)] { respond({200, {}, reply}); });
+      loop.schedule(
+          uplink_idle_time - loop.now(),
+          [respond, reply = build_response(target, body, commits.size() + 1)] { respond({200, {}, reply}); });
     };
   }
   [[nodiscard]] HandlerLoad get_load() const override { return HandlerLoad::kNormal; }
@@ -95,14 +95,6 @@ class BlockingClientTest : public ClusterFixture, public HttpHandler {
   void TearDown() override {
     loop.stop();
     server_thread.join();
-  }
-
-  Result<> overwrite_busy_record() {
-    Importer importer(*client, {.timeout = 5s}, "job-", true, [](const std::string&) {});
-    v1::Record record;
-    record.set_key(kBusyKey);
-    record.mutable_value()->set_text("text");
-    return importer.add_row(1, record).and_then([&] { return importer.finish_import(); });
   }
 
   const CallOptions call_options{.timeout = 60s};
@@ -263,27 +255,28 @@ TEST_F(BlockingClientTest, ImportSkipsTheRowOfABusyRecord) {
   }
 }
 
-// Without its conditions, a delayed commit of an interrupted import would replace later writes.
-TEST_F(BlockingClientTest, RetriedOverwritingBatchKeepsItsConditions) {
-  std::ignore = overwrite_busy_record();
-  const std::scoped_lock lock(commits_mutex);
-  ASSERT_GT(commits.size(), 1);
-  for (const v1::CommitRequest& commit : commits) {
-    ASSERT_EQ(commit.conditions_size(), 1);
-    EXPECT_EQ(commit.conditions(0).key(), kBusyKey);
-    EXPECT_EQ(commit.conditions(0).version(), 1);
+TEST_F(BlockingClientTest, OverwritingImportSkipsOnlyARecordThatKeepsChanging) {
+  std::vector<uint64_t> skipped_lines;
+  const auto handle_conflict = [&](const RecordRow& row, uint64_t) {
+    skipped_lines.push_back(row.line_number);
+    return Result<>();
+  };
+  Importer importer(*client, call_options, "job-", true, [](const std::string&) {}, handle_conflict);
+  for (uint64_t index = 0; index <= 200; ++index) {
+    v1::Record record;
+    record.set_key(index == 0 ? kBusyKey : fmt::format("north/{}", index));
+    record.mutable_value()->set_text("text");
+    ASSERT_TRUE(importer.add_row(index + 1, record));
   }
-}
-
-TEST_F(BlockingClientTest, OverwritingImportStarvesOnABusyRecord) {
-  const Result<> imported = overwrite_busy_record();
-  ASSERT_FALSE(imported);
-  // The timeout can also expire during a round's read or commit.
-  ASSERT_THAT(imported.error().code,
-              testing::AnyOf(ErrorCode::kAborted, ErrorCode::kDeadlineExceeded, ErrorCode::kUnavailable));
+  ASSERT_TRUE(importer.finish_import());
+  EXPECT_EQ(importer.get_counts().written_count, 200);
+  EXPECT_THAT(skipped_lines, testing::ElementsAre(1));
+  // Without its conditions, a delayed commit of an interrupted import would replace later writes.
   const std::scoped_lock lock(commits_mutex);
-  ASSERT_GT(commits.size(), 1);
-  GTEST_SKIP() << "expected failure: import --overwrite starves on a record that changes in every round";
+  for (const v1::CommitRequest& commit : commits) {
+    EXPECT_TRUE(std::ranges::equal(commit.conditions(), commit.mutations(), {}, &v1::Condition::key,
+                                   &v1::Mutation::key));
+  }
 }
 
 }  // namespace
