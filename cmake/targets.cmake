@@ -24,3 +24,12 @@ function(add_twinstore_test name)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600)
 endfunction()
+
+# Adds the unittest cases of the current directory's test_*.py files as the tests <suite>.MODULE.CLASS.METHOD.
+# LAUNCHER is a command that runs each of them.
+function(add_python_tests suite)
+  cmake_parse_arguments(PARSE_ARGV 1 ARG "" PROCESSORS LAUNCHER)
+  set(python_path ${CMAKE_CURRENT_SOURCE_DIR}:${PROJECT_SOURCE_DIR}/clients/python)
+  configure_file(${PROJECT_SOURCE_DIR}/cmake/python_tests.cmake.in python_tests.cmake @ONLY)
+  set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_BINARY_DIR}/python_tests.cmake)
+endfunction()

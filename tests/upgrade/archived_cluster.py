@@ -7,7 +7,6 @@ import os
 import signal
 import ssl
 import subprocess
-import tempfile
 import time
 import urllib.parse
 from collections.abc import Callable
@@ -19,11 +18,16 @@ NODES = ("north-01", "north-02", "south-01", "south-02")
 CONTROLLERS = ("north-c1", "north-c2", "south-c1", "south-c2", "witness")
 KEYSPACES = ("north", "south", "state")
 WAIT_TIMEOUT_SECONDS = 180
+TRANSIENT_CODES = ("unknown", "deadline_exceeded", "unavailable", "resource_exhausted")
 Json = dict[str, Any]
 
 
 class CallError(Exception):
     """The call has no reply, or an error reply."""
+
+    def __init__(self, message: str, code: str = "unknown") -> None:
+        super().__init__(message)
+        self.code = code
 
 
 class ArchivedCluster(ExitStack):
@@ -33,9 +37,8 @@ class ArchivedCluster(ExitStack):
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
 
     def __enter__(self) -> Self:
-        # The addresses are fixed, so clusters on one machine run in turn.
-        lock_path = Path(tempfile.gettempdir()) / f"twinstore-upgrade-{os.getuid()}.lock"
-        fcntl.flock(self.enter_context(lock_path.open("w")), fcntl.LOCK_EX)
+        # The addresses are fixed, so clusters in one network namespace run in turn.
+        fcntl.flock(self.enter_context(Path("/proc/self/ns/net").open()), fcntl.LOCK_EX)
         self.callback(lambda: self.kill_processes(*self.processes))
         return self
 
@@ -58,13 +61,13 @@ class ArchivedCluster(ExitStack):
         command = ["twinstore", *arguments]
         return subprocess.run(command, env=environment, check=True, stdout=subprocess.PIPE, text=True).stdout
 
-    def call_api(self, method: str, request: Json, node_index: int = 0) -> Json:
-        """Sends the request once."""
+    def call_api(self, method: str, request: Json, node_index: int = 0, token: str | None = None) -> Json:
+        """Sends the request once, by default with the admin token."""
         config = json.loads((self.directory / "client.json").read_text())
         urls = [*config["sites"]["north"], *config["sites"]["south"]]
         context = ssl.create_default_context(cafile=self.directory / config["ca_file"])
         address = urllib.parse.urlsplit(urls[node_index % len(urls)]).netloc
-        headers = {"Authorization": f"Bearer {config['token']}", "Content-Type": "application/json"}
+        headers = {"Authorization": f"Bearer {token or config['token']}", "Content-Type": "application/json"}
         try:
             with closing(http.client.HTTPSConnection(address, context=context, timeout=30)) as connection:
                 connection.request("POST", f"/twinstore.v1.{method}", json.dumps(request), headers)
@@ -73,7 +76,7 @@ class ArchivedCluster(ExitStack):
         except (OSError, http.client.HTTPException) as error:
             raise CallError(f"{method}: {error!r}") from error
         if response.status != http.HTTPStatus.OK:
-            raise CallError(f"{method}: {body}")
+            raise CallError(f"{method}: {body}", body["code"])
         return body
 
     def wait_for_reply(self, method: str, request: Json, predicate: Callable[[Json], object] = bool) -> Json:
@@ -102,6 +105,23 @@ class ArchivedCluster(ExitStack):
 
     def commit_request(self, request: Json) -> Json:
         return self.wait_for_reply("RecordService/Commit", request)
+
+    def settle_request(self, request: Json, token: str) -> Json:
+        """Resends the Commit until it has a final reply. An error is returned as {"code": ..., "message": ...}."""
+        deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+        while True:
+            try:
+                return self.call_api("RecordService/Commit", request, token=token)
+            except CallError as error:
+                if error.code not in TRANSIENT_CODES:
+                    return {"code": error.code, "message": str(error)}
+                if time.monotonic() > deadline:
+                    raise
+            time.sleep(0.2)
+
+    def create_token(self, name: str, *options: str) -> str:
+        """Returns the secret of a new writer token."""
+        return self.run_command("token", "create", name, "--role", "writer", *options).strip()
 
     def export_records(self) -> dict[str, Json]:
         rows = (json.loads(line) for name in KEYSPACES for line in self.run_command("export", f"{name}/").splitlines())

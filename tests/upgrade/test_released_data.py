@@ -1,85 +1,14 @@
 """Starts this build on everything that a released build stored until a power loss. See generate_archive.py."""
 
-import hashlib
-import json
-import subprocess
-import tempfile
 import unittest
 from pathlib import Path
 
-from archived_cluster import CONTROLLERS, NODES, ArchivedCluster, CallError, Json
+from archive_test_case import ArchiveTestCase, is_committed
+from archived_cluster import CONTROLLERS, NODES, CallError
 
 
-def is_committed(transaction: Json) -> bool:
-    return bool(transaction.get("response", {}).get("outcome") == "OUTCOME_COMMITTED")
-
-
-def compute_records(transactions: list[Json]) -> dict[str, Json]:
-    """Applies the committed transactions in the order of their versions."""
-    records: dict[str, Json] = {}
-    for transaction in sorted(filter(is_committed, transactions), key=lambda item: int(item["response"]["version"])):
-        for mutation in transaction["request"]["mutations"]:
-            key = mutation["key"]
-            if "put" in mutation:
-                records[key] = mutation["put"]
-            elif "add" in mutation:
-                records[key] = {
-                    "integer": str(int(records.get(key, {}).get("integer", 0)) + int(mutation["add"]["delta"]))
-                }
-            else:
-                records.pop(key, None)
-    return records
-
-
-def describe_value(value: Json | None) -> str:
-    text = json.dumps(value)
-    return text if len(text) < 100 else hashlib.sha256(text.encode()).hexdigest()
-
-
-class ReleasedDataTest(unittest.TestCase):
+class ReleasedDataTest(ArchiveTestCase):
     archive = Path(__file__).with_name("format-2.tar.xz")
-
-    def setUp(self) -> None:
-        self.root = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="twinstore-upgrade-")))
-        subprocess.run(["tar", "-xf", self.archive, "--no-same-owner", "-C", self.root], check=True)
-        self.history: Json = json.loads((self.root / "history.json").read_text())
-        self.transactions: list[Json] = self.history["transactions"]
-        self.cluster = self.enterContext(ArchivedCluster(self.root / "cluster"))
-        client_path = self.cluster.directory / "client.json"
-        client = json.loads(client_path.read_text())
-        for field in client.keys() & {"ca_file", "crl_file"}:
-            client[field] = str(self.cluster.directory / "ca" / Path(client[field]).name)
-        client_path.write_text(json.dumps(client))
-        # The archived certificates expire after two years.
-        self.cluster.run_command("certificate", "renew", "--directory", self.cluster.directory)
-
-    def check_records(self, transactions: list[Json]) -> None:
-        actual = self.cluster.export_records()
-        expected = compute_records(transactions)
-        differences = {
-            key: f"{describe_value(actual.get(key))}, expected {describe_value(expected.get(key))}"
-            for key in actual.keys() | expected.keys()
-            if actual.get(key) != expected.get(key)
-        }
-        self.assertFalse(differences)
-
-    def read_first_version(self, transaction: Json) -> str:
-        request = {"keys": [transaction["request"]["mutations"][0]["key"]]}
-        return str(self.cluster.wait_for_reply("RecordService/Get", request)["records"][0].get("version", "0"))
-
-    def check_versions_and_learn_outcomes(self) -> None:
-        """An unacknowledged transaction counts as committed if its first write is present."""
-        learned_count = 0
-        for transaction in self.transactions:
-            version = self.read_first_version(transaction)
-            if "response" in transaction:
-                self.assertEqual(
-                    version, transaction["response"].get("version", "0"), transaction["request"]["transactionId"]
-                )
-            elif version != "0":
-                transaction["response"] = {"outcome": "OUTCOME_COMMITTED", "version": version, "results": []}
-                learned_count += 1
-        self.assertGreater(learned_count, 0, "a transaction that every volume prepared is committed")
 
     def resend_transactions(self) -> None:
         for transaction in self.transactions:
@@ -91,11 +20,8 @@ class ReleasedDataTest(unittest.TestCase):
     def check_south_copies(self) -> None:
         self.cluster.run_command("site", "drain", "north")
         self.cluster.wait_for_status(lambda status: all(row.get("ownerSite") == "south" for row in status["volumes"]))
-        self.check_records(self.transactions)
+        self.check_records()
         self.cluster.run_command("site", "undrain", "north")
-
-    def start_cluster(self) -> None:
-        self.cluster.start_processes()
 
     def test_outcomes_are_found_through_every_mutation(self) -> None:
         self.start_cluster()
@@ -109,7 +35,7 @@ class ReleasedDataTest(unittest.TestCase):
             if len(request["mutations"]) > 1:
                 with self.assertRaisesRegex(CallError, "already_exists"):
                     self.cluster.call_api("RecordService/Commit", request | {"mutations": request["mutations"][::-1]})
-        self.check_records(self.transactions)
+        self.check_records()
 
     def test_changed_request_is_expected_to_apply_under_an_id_of_format_2(self) -> None:
         """Known issue E7: format 2 stored an outcome only in the volume of the first mutation."""
@@ -140,42 +66,50 @@ class ReleasedDataTest(unittest.TestCase):
         self.assertIn("office-17", self.cluster.run_command("token", "list"))
         self.assertNotIn("DISKS_RESET", self.cluster.run_command("events"))
         self.check_versions_and_learn_outcomes()
-        self.check_records(self.transactions)
+        self.check_records()
         self.check_south_copies()
 
         # What the first start migrated must also survive a crash.
         self.cluster.kill_processes(*CONTROLLERS, *NODES)
         self.cluster.start_processes()
         self.cluster.wait_until_healthy()
-        self.check_records(self.transactions)
+        self.check_records()
         self.assertTrue(any("response" not in transaction for transaction in self.transactions))
         self.resend_transactions()
-        self.check_records(self.transactions)
+        self.check_records()
 
         self.cluster.run_command("backup", "verify", self.root / "backup")
         self.cluster.run_command("backup", "restore", self.root / "backup", "--existing", "replace")
-        self.check_records(self.transactions[: self.history["backupTransactionCount"]])
+        self.check_records(self.history["backupTransactionCount"])
 
 
 class Format3DataTest(ReleasedDataTest):
     archive = Path(__file__).with_name("format-3.tar.xz")
 
-    def start_cluster(self) -> None:
-        """The archived map tracks a continuous backup, whose follower ended when the archive was made."""
-        super().start_cluster()
-        self.cluster.wait_for_status(lambda status: "BACKUP_BEHIND" in json.dumps(status) and status["isFailoverReady"])
-        self.cluster.run_command("backup", "forget", "default")
-
     def test_repository_restores_its_moments(self) -> None:
         self.start_cluster()
         self.cluster.wait_until_healthy()
-        location = (self.root / "repository", "--key-file", self.root / "backup.key")
+        location = self.repository_location
         self.cluster.run_command("backup", "verify", *location)
         for count in (self.history["repositoryTransactionCount"], self.history["backupTransactionCount"]):
-            transactions = self.transactions[:count]
-            version = transactions[-1]["response"]["version"]
+            version = self.transactions[count - 1]["response"]["version"]
             self.cluster.run_command("backup", "restore", *location, "--at", version, "--existing", "replace")
-            self.check_records(transactions)
+            self.check_records(count)
+
+
+class Format4DataTest(Format3DataTest):
+    archive = Path(__file__).with_name("format-4.tar.xz")
+
+    def test_tokens_keep_their_prefixes(self) -> None:
+        self.start_cluster()
+        self.cluster.wait_until_healthy()
+        secret = self.history["tokens"]["one-keyspace"]["secret"]
+        for key in ("north/o1/a", "state/o1/a"):
+            self.cluster.call_api("RecordService/Get", {"keys": [key]}, token=secret)
+        with self.assertRaisesRegex(CallError, "permission_denied"):
+            self.cluster.call_api("RecordService/Get", {"keys": ["north/o2/a"]}, token=secret)
+        request = {"transactionId": "outside", "mutations": [{"key": "state/o1/a", "delete": {}}]}
+        self.assertEqual(self.cluster.settle_request(request, secret).get("code"), "permission_denied")
 
 
 if __name__ == "__main__":
