@@ -26,18 +26,17 @@ demo: all
 	$(BIN)/twinstore-lab demo
 
 test: lint unit-test
-	$(MAKE) known-issues
 
 # Without SeaweedFS, the test of backups to S3 is skipped.
 build/seaweedfs:
 	if command -v micromamba >/dev/null; then micromamba create -q -y -p $(CURDIR)/$@ -c conda-forge seaweedfs; fi
 
 unit-test: all clients build/seaweedfs
-	ctest --test-dir build/release -j $(JOBS) --output-on-failure --label-exclude known-issue
+	ctest --test-dir build/release -j $(JOBS) --output-on-failure
 
-# Expected failures, which CTest lists as skipped. They saturate CPUs and disks, so no other test runs beside them.
+# Reproduces the open bugs.
 known-issues: all clients
-	ctest --test-dir build/release -j $(JOBS) --output-on-failure --label-regex known-issue
+	ctest --test-dir build/release -j $(JOBS) --output-on-failure -C known-issues -R '^known_issue[.]'
 
 lint: all clients
 	scripts/lint

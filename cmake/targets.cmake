@@ -33,3 +33,12 @@ function(add_python_tests suite)
   configure_file(${PROJECT_SOURCE_DIR}/cmake/python_tests.cmake.in python_tests.cmake @ONLY)
   set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_BINARY_DIR}/python_tests.cmake)
 endfunction()
+
+# Adds a test that runs a script of the current directory that uses tests/support/lab_fixture.py.
+# The remaining arguments are the script's, and then those of add_test.
+function(add_script_test name script)
+  add_test(NAME ${name} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${script} ${ARGN})
+  set_tests_properties(${name} PROPERTIES PROCESSORS 2 TIMEOUT 600
+    ENVIRONMENT PYTHONPATH=tests/support:tests/regression:clients/python)
+endfunction()

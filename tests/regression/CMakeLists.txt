@@ -1,0 +1,25 @@
+# Each script reproduces a fixed bug on a lab cluster. It runs once, or once with each option in SCRIPT_options.
+set(full_directory_blocks_follower_options blocks inodes)
+
+set(lost_object_changes_undo_scope_options chunk selected-segment first-segment)
+
+set(unrelated_commit_is_refused_options allow-refusal)
+
+file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.py)
+if(NOT DEFINED ENV{TWINSTORE_RELEASED_BIN})
+  list(REMOVE_ITEM scripts moment_in_released_restore_refuses_resends.py)
+endif()
+
+foreach(script ${scripts})
+  cmake_path(GET script STEM name)
+  foreach(option ${${name}_options})
+    add_script_test(regression.${name}.${option} ${script} --${option})
+  endforeach()
+  if(NOT ${name}_options)
+    add_script_test(regression.${name} ${script})
+  endif()
+  if(name STREQUAL backlog_expires_restored_moment)
+    # Its set-up fails if a command ends before its SIGKILL.
+    set_tests_properties(regression.${name} PROPERTIES SKIP_RETURN_CODE 2)
+  endif()
+endforeach()
