@@ -156,6 +156,7 @@ class BackupFollower {
   Result<> start() {
     const auto routes = client_.get_routes(options_.call_options);
     if (!routes) return tl::unexpected(routes.error());
+    if (Result<> checked = repository_.check_store(); !checked) return checked;
     wire::RepositoryCatalog catalog = repository_.get_catalog();
     if (!catalog.repository_id().empty()) {
       if (Result<> reloaded = repository_.reload_catalog(); !reloaded) return reloaded;

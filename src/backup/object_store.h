@@ -21,6 +21,10 @@ class ObjectStore {
   // Distinguishes the locations that have one address on different machines, or at different times.
   [[nodiscard]] virtual Result<std::string> read_instance_id() const { return {}; }
 
+  // Fails with kFailedPrecondition if the store ignores the condition of create_object() or replace_object(),
+  // or does not show a write at once. It writes a temporary object.
+  virtual Result<> check_features() { return {}; }
+
   // Creates the location if it is missing. No other method does.
   virtual Result<> create_location() = 0;
   // Returns a store whose calls all reach what is at the location now, whatever is mounted there later.

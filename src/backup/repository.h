@@ -39,6 +39,8 @@ class Repository {
   // Identifies the repository in the cluster's status. A copy has another id. It is empty if there is no
   // catalog, and otherwise needs an earlier reload_catalog().
   [[nodiscard]] std::string make_status_id() const;
+  // See ObjectStore::check_features().
+  [[nodiscard]] Result<> check_store() const { return store_->check_features(); }
   Result<> reload_catalog();
   // Reloads the catalog. Returns true if its oldest base has expired, so that a failed read should be
   // repeated.

@@ -8,12 +8,15 @@
 
 #include <algorithm>
 #include <array>
+#include <pugixml.hpp>
+#include <set>
 #include <thread>
 #include <vector>
 
 #include "backup/object_store.h"
 #include "common/runtime.h"
 #include "common/text.h"
+#include "common/token.h"
 
 namespace twinstore {
 namespace {
@@ -21,6 +24,7 @@ namespace {
 constexpr int kMaxAttemptCount = 6;
 constexpr Duration kFirstRetryDelay = 250ms;
 constexpr long kStallTimeoutSeconds = 30;
+constexpr const char* kProbePrefix = "probe-";
 
 struct S3Settings {
   // Ends with '/'.
@@ -40,23 +44,56 @@ struct S3Response {
   std::string body;
   std::string etag;
 
-  // The texts of the XML elements of `body` that are named `name`.
-  [[nodiscard]] std::vector<std::string> list_elements(std::string_view name) const {
-    const std::string tag = fmt::format("<{}>", name);
-    std::vector<std::string> texts;
-    for (size_t start = body.find(tag); start != std::string::npos; start = body.find(tag, start)) {
-      start += tag.size();
-      texts.push_back(body.substr(start, body.find('<', start) - start));
-    }
-    return texts;
-  }
-
-  // As "NoSuchKey", from the XML of an error.
+  // As "NoSuchKey", from the XML of an error. It is empty if `body` is not such XML.
   [[nodiscard]] std::string get_error_code() const {
-    const std::vector<std::string> codes = list_elements("Code");
-    return codes.empty() ? "" : codes.front();
+    pugi::xml_document document;
+    return document.load_buffer(body.data(), body.size()) ? document.child("Error").child_value("Code") : "";
   }
 };
+
+struct ListingPage {
+  std::vector<std::string> keys;
+  // Empty in the last page.
+  std::string next_token;
+};
+
+// Amazon S3 documents that a ListObjectsV2 reply with status 200 may hold invalid XML. Fails with
+// kUnavailable unless `body` is a whole page of keys that start with `key_prefix`.
+Result<ListingPage> parse_listing(const std::string& body, const std::string& key_prefix) {
+  const auto refuse_listing = [&](std::string_view reason) {
+    return make_error(ErrorCode::kUnavailable, "the store's listing of {} is invalid: {}",
+                      quote_text(key_prefix), reason);
+  };
+  pugi::xml_document document;
+  if (const pugi::xml_parse_result parsed = document.load_buffer(body.data(), body.size()); !parsed)
+    return refuse_listing(parsed.description());
+  const pugi::xml_node result = document.child("ListBucketResult");
+  const std::string_view truncation = result.child_value("IsTruncated");
+  if (truncation != "true" && truncation != "false")
+    return refuse_listing("it has no ListBucketResult with IsTruncated");
+  ListingPage page;
+  for (const pugi::xml_node entry : result.children("Contents")) {
+    if (!page.keys.emplace_back(entry.child_value("Key")).starts_with(key_prefix))
+      return refuse_listing("it has the key " + quote_text(page.keys.back()));
+  }
+  if (result.child("KeyCount").text().as_ullong() > page.keys.size())
+    return refuse_listing("it has fewer keys than its KeyCount");
+  if (truncation == "false") return page;
+  page.next_token = result.child_value("NextContinuationToken");
+  if (page.next_token.empty()) return refuse_listing("it is truncated, but has no NextContinuationToken");
+  return page;
+}
+
+// Repeats `attempt`, which returns a Result, after a failure that may be transient.
+template <typename Attempt>
+auto retry_while_unavailable(const Attempt& attempt) {
+  for (int attempt_index = 0;; ++attempt_index) {
+    auto result = attempt();
+    if (result || result.error().code != ErrorCode::kUnavailable || attempt_index + 1 == kMaxAttemptCount)
+      return result;
+    std::this_thread::sleep_for(kFirstRetryDelay * (1 << attempt_index));
+  }
+}
 
 std::string escape_url_component(const std::string& text) {
   const std::unique_ptr<char, decltype(&curl_free)> escaped(curl_easy_escape(nullptr, text.c_str(), 0),
@@ -90,6 +127,13 @@ class S3ObjectStore final : public ObjectStore {
 
   Result<> create_location() override { return {}; }
 
+  Result<> check_features() override {
+    const std::string name = kProbePrefix + generate_random_hex(8);
+    const Result<> probed = probe_features(name);
+    const Result<> removed = remove_object(name);
+    return probed ? removed : probed;
+  }
+
   Result<std::unique_ptr<ObjectStore>> pin_location() override {
     return std::make_unique<S3ObjectStore>(settings_);
   }
@@ -97,22 +141,25 @@ class S3ObjectStore final : public ObjectStore {
   Result<std::vector<std::string>> list_names(const std::string& prefix,
                                               const std::string& start_after) override {
     std::vector<std::string> names;
-    const int path_depth = static_cast<int>(std::ranges::count(settings_.key_prefix, '/'));
+    const std::string key_prefix = settings_.key_prefix + prefix;
+    std::set<std::string> tokens;
     for (std::string continuation;;) {
       // The signature needs the parameters in alphabetical order.
-      const Result<S3Response> page = call(
-          "GET", fmt::format("{}?{}list-type=2&prefix={}&start-after={}", settings_.bucket_url, continuation,
-                             escape_url_component(settings_.key_prefix + prefix),
-                             escape_url_component(settings_.key_prefix + std::max(prefix, start_after))));
+      const std::string url =
+          fmt::format("{}?{}list-type=2&prefix={}&start-after={}", settings_.bucket_url, continuation,
+                      escape_url_component(key_prefix),
+                      escape_url_component(settings_.key_prefix + std::max(prefix, start_after)));
+      const Result<ListingPage> page = retry_while_unavailable([&] {
+        return send_request("GET", url, {}, nullptr).and_then([&](const S3Response& response) {
+          return parse_listing(response.body, key_prefix);
+        });
+      });
       if (!page) return tl::unexpected(page.error());
-      for (const std::string& key : page->list_elements("Key")) {
-        // XML may escape characters of the location's path, but none of a name.
-        const std::vector<std::string> parts = absl::StrSplit(key, absl::MaxSplits('/', path_depth));
-        names.push_back(parts.back());
-      }
-      const std::vector<std::string> tokens = page->list_elements("NextContinuationToken");
-      if (tokens.empty() || tokens.front().empty()) return names;
-      continuation = fmt::format("continuation-token={}&", escape_url_component(tokens.front()));
+      for (const std::string& key : page->keys) names.push_back(key.substr(settings_.key_prefix.size()));
+      if (page->next_token.empty()) return names;
+      if (!tokens.insert(page->next_token).second)
+        return make_error(ErrorCode::kUnavailable, "GET {}: the store repeats a continuation token", url);
+      continuation = fmt::format("continuation-token={}&", escape_url_component(page->next_token));
     }
   }
 
@@ -157,16 +204,39 @@ class S3ObjectStore final : public ObjectStore {
     return tl::unexpected(is_conflict ? written.error() : stored.error());
   }
 
-  // Repeats the request after a failure that may be transient.
+  Result<> probe_features(const std::string& name) {
+    const auto require_feature = [&](bool is_supported, std::string_view defect) -> Result<> {
+      if (is_supported) return {};
+      return make_error(ErrorCode::kFailedPrecondition, "the store at {} cannot hold a backup safely: {}",
+                        settings_.base_url, defect);
+    };
+    const auto require_refusal = [&](const std::string& header) -> Result<> {
+      Result<> written = put_object(name, "refused", header);
+      if (!written && written.error().code != ErrorCode::kAlreadyExists) return written;
+      return require_feature(!written, fmt::format("it ignores the header {} of a PUT", quote_text(header)));
+    };
+    return create_object(name, "created")
+        .and_then([&] { return require_refusal("If-None-Match: *"); })
+        .and_then([&] { return require_refusal(fmt::format("If-Match: \"{:032}\"", 0)); })
+        .and_then([&] {
+          return replace_object(name, "created", "replaced").or_else([&](const Error& error) -> Result<> {
+            if (error.code != ErrorCode::kAborted) return tl::unexpected(error);
+            return require_feature(false, "it refuses a PUT whose If-Match has the object's ETag");
+          });
+        })
+        .and_then([&] { return read_object(name); })
+        .and_then([&](const std::string& bytes) {
+          return require_feature(bytes == "replaced", "a GET does not return the latest PUT");
+        })
+        .and_then([&] { return list_names(kProbePrefix, ""); })
+        .and_then([&](const std::vector<std::string>& names) {
+          return require_feature(std::ranges::count(names, name) > 0, "a listing omits a new object");
+        });
+  }
+
   Result<S3Response> call(const char* method, const std::string& url, std::string_view payload = {},
                           const char* extra_header = nullptr) const {
-    for (int attempt_index = 0;; ++attempt_index) {
-      Result<S3Response> response = send_request(method, url, payload, extra_header);
-      if (response || response.error().code != ErrorCode::kUnavailable ||
-          attempt_index + 1 == kMaxAttemptCount)
-        return response;
-      std::this_thread::sleep_for(kFirstRetryDelay * (1 << attempt_index));
-    }
+    return retry_while_unavailable([&] { return send_request(method, url, payload, extra_header); });
   }
 
   Result<S3Response> send_request(const char* method, const std::string& url, std::string_view payload,
@@ -215,6 +285,8 @@ class S3ObjectStore final : public ObjectStore {
 
   static ErrorCode classify_failure(const S3Response& response) {
     if (response.status == 404 && response.get_error_code() == "NoSuchKey") return ErrorCode::kNotFound;
+    // Without its code, the reply may be a proxy's, or cut off.
+    if (response.status == 404 && response.get_error_code().empty()) return ErrorCode::kUnavailable;
     if (response.status == 412) return ErrorCode::kAlreadyExists;
     // 409: another conditional write of the object was in progress.
     if (response.status >= 500 || response.status == 409 || response.status == 429)

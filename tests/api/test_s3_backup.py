@@ -12,9 +12,9 @@ import tempfile
 import threading
 import unittest
 from unittest import mock
-from urllib.parse import parse_qsl, urlsplit
 
 from backup_test_case import BackupTestCase, wait_until
+from mock_s3_store import run_mock_store
 from twinstore import Put
 
 ACCESS_KEY_ID = "backup-test"
@@ -109,51 +109,53 @@ class S3BackupTest(BackupTestCase):
             self.assertIn("AWS_ENDPOINT_URL", self.run_backup(f"list {location}", 1))
 
 
-class S3LostReplyTest(BackupTestCase):
+class S3FaultTest(BackupTestCase):
+    def setUp(self) -> None:
+        self.store = self.enterContext(run_mock_store())
+        self.enterContext(mock.patch.dict(os.environ, make_environment(f"http://127.0.0.1:{self.store.server_port}")))
+
     def test_follower_continues_if_it_cannot_read_back_an_object(self) -> None:
-        objects: dict[str, bytes] = {}
-        faulty_path = "/backups/changes-000000/0000000001"
-        has_outage = threading.Event()
-
-        class Handler(http.server.BaseHTTPRequestHandler):
-            def send_reply(self, status: int, body: bytes = b"") -> None:
-                self.send_response_only(status)
-                self.end_headers()
-                self.wfile.write(body)
-
-            def do_PUT(self) -> None:
-                body = self.rfile.read(int(self.headers["Content-Length"]))
-                if "If-None-Match" in self.headers and self.path in objects:
-                    self.send_reply(412)
-                    return
-                objects[self.path] = body
-                if self.path == faulty_path:
-                    has_outage.set()
-                else:
-                    self.send_reply(200)
-
-            def do_GET(self) -> None:
-                if query := dict(parse_qsl(urlsplit(self.path).query)):
-                    keys = [path.removeprefix("/backups/") for path in sorted(objects)]
-                    keys = [key for key in keys if key.startswith(query["prefix"]) and key > query["start-after"]]
-                    self.send_reply(200, "".join(f"<Key>{key}</Key>" for key in keys).encode())
-                elif self.path == faulty_path and has_outage.is_set():
-                    self.send_reply(503)
-                elif self.path in objects:
-                    self.send_reply(200, objects[self.path])
-                else:
-                    self.send_reply(404, b"<Error><Code>NoSuchKey</Code></Error>")
-
-        server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler))
-        threading.Thread(target=server.serve_forever).start()
-        self.addCleanup(server.shutdown)
-        self.enterContext(mock.patch.dict(os.environ, make_environment(f"http://127.0.0.1:{server.server_port}")))
+        self.store.unanswered_key = "changes-000000/0000000001"
         command = f"twinstore backup follow s3://backups north/ --key-file key --config {self.config_path}".split()
         follower = self.enterContext(subprocess.Popen(command, cwd=self.directory, stderr=subprocess.PIPE, text=True))
         self.addCleanup(follower.kill)
         self.assertTrue(any("retrying" in line and "503" in line for line in follower.stderr or ()))
-        has_outage.clear()
+        self.store.unanswered_key = ""
         self.wait_for_backup("s3://backups", self.client.commit([Put("north/a", 1)]).version)
+
+    def test_store_without_a_required_feature_is_refused(self) -> None:
+        for defect, message in (
+            ("If-None-Match", "ignores the header .*If-None-Match"),
+            ("If-Match", "ignores the header .*If-Match"),
+            ("weak ETag", "refuses a PUT whose If-Match"),
+            ("lost replacement", "does not return the latest PUT"),
+            ("empty listing", "omits a new object"),
+        ):
+            with self.subTest(defect):
+                self.store.defect = defect
+                self.assertRegex(self.run_backup("follow s3://backups north/", exit_code=1), message)
+                self.assertEqual(self.store.objects, {})
+
+    def test_invalid_listing_is_repeated(self) -> None:
+        location = "s3://backups/a&b"
+        follower = self.start_follower(f"{location} north/listed/ --name listed --partitions 1")
+        self.wait_for_backup(location, self.client.commit([Put("north/listed/a", 1)]).version)
+        self.stop_follower(follower)
+        expected = self.list_periods(location)
+        for body in (
+            "",
+            "<ListBucketResult><IsTruncated>false</IsTruncated>",
+            "<Error><Code>InternalError</Code></Error>",
+            "<ListBucketResult/>",
+            "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+            "<ListBucketResult><IsTruncated>false</IsTruncated><KeyCount>1</KeyCount></ListBucketResult>",
+            "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>x</Key></Contents></ListBucketResult>",
+        ):
+            with self.subTest(body):
+                self.store.listing_urls.clear()
+                self.store.next_listing = body
+                self.assertEqual(self.list_periods(location), expected)
+                self.assertEqual(self.store.listing_urls[0], self.store.listing_urls[1])
 
 
 class S3RetryTest(unittest.TestCase):
