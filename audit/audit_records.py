@@ -20,6 +20,8 @@ from audit_load import BANK_PREFIX, LEDGER_KEY, parse_account
 Violation = tuple[str, str]
 
 MAX_STALENESS_S = 300
+# The nodes' elapsed times differ by the delay of a heartbeat.
+STALENESS_TOLERANCE_S = 1
 
 
 @dataclass
@@ -324,10 +326,14 @@ def check_scans(history: History) -> Iterator[Violation]:
             partition_keys = [record["key"] for record in list_scanned_records(partition)]
             if partition_keys != sorted(partition_keys):
                 yield "consistent-scan", f"{name} has a partition whose keys are unordered"
-        if get_staleness_s(pages) > MAX_STALENESS_S:
-            yield "consistent-scan", f"{name} is {get_staleness_s(pages)} s stale; the limit is {MAX_STALENESS_S}"
-        if len(figures := {page.response.get("stalenessMs") for page in pages}) > 1:
-            yield "consistent-scan", f"{name} has stalenessMs {figures}; expected one value on all pages"
+        for page in pages:
+            staleness_s = get_staleness_s([page])
+            if page.priority == "report" and staleness_s > MAX_STALENESS_S:
+                yield "consistent-scan", f"{name} is {staleness_s} s stale; the limit is {MAX_STALENESS_S}"
+            # The snapshot was open at the first reply. A scan that moves to a new snapshot becomes younger.
+            min_staleness_s = page.start - pages[0].end - STALENESS_TOLERANCE_S
+            if "partitionCount" in pages[0].request and staleness_s < min_staleness_s:
+                yield "consistent-scan", f"{name} has a page of {staleness_s} s; expected at least {min_staleness_s} s"
         if start_key == prefix and not pages[0].response.get("nextStartKey"):
             yield from check_bank(name, records)
             yield from check_linked_keys(name, records)

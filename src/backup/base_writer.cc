@@ -58,6 +58,7 @@ class PartitionWriter {
     CallOptions options = source_.options;
     options.node_affinity = partition_index_;
     request_.set_limit(kBulkPageRecordCount);
+    request_.set_allow_stale_pages(true);
     if (stop_.stop_requested()) return make_error(ErrorCode::kAborted, "the base was stopped");
     return client_.scan_page(request_, options, [this](const Error&) { return !stop_.stop_requested(); });
   }

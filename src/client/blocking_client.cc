@@ -95,6 +95,7 @@ Result<> BlockingClient::scan(v1::ScanRequest request,
 Result<v1::ScanResponse> BlockingClient::scan_bulk_page(v1::ScanRequest request, CallOptions options,
                                                         const Task& on_busy) {
   request.set_limit(kBulkPageRecordCount);
+  request.set_allow_stale_pages(true);
   if (!options.node_affinity) options.node_affinity = state_->node_affinity;
   return scan_page(request, options, [&](const Error&) {
     on_busy();

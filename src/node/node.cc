@@ -49,7 +49,7 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServ
       volumes_(context_, clock_, map_follower_),
       reads_(context_),
       commits_(context_, clock_, reads_, std::bind_front(&VolumeHost::find_coordinator, &volumes_)),
-      scans_(context_, clock_),
+      scans_(context_, clock_, elapsed_clock_),
       scrubber_(context_, options_.scrub_interval,
                 [this](VolumeId volume, bool is_result_pending) {
                   if (HostedVolume* owner = volumes_.find_owner(volume))
@@ -207,6 +207,7 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
 
 void Node::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
   clock_.observe(heartbeat.timestamp());
+  elapsed_clock_.add_peer_clock(heartbeat.elapsed_micros());
   load_.handle_heartbeat(sender, heartbeat);
   if (leases_.handle_heartbeat(sender, heartbeat)) volumes_.advance_new_owners();
   const bool is_echo = heartbeat.echoed_process_id() == leases_.get_process_id();
@@ -278,6 +279,7 @@ void Node::send_heartbeats() {
   wire::Heartbeat heartbeat;
   heartbeat.set_timestamp(clock_.generate_timestamp());
   heartbeat.set_wall_micros(runtime_.get_wall_micros());
+  heartbeat.set_elapsed_micros(elapsed_clock_.get_micros());
   *heartbeat.mutable_load() = load_.get_own_load();
   disks_.fill_heartbeat(heartbeat);
   pacer_.fill_heartbeat(heartbeat);

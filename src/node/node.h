@@ -88,6 +88,7 @@ class Node final : public PeerHandler, private RecordBackend {
   Transport& transport_;
   MapFollower map_follower_;
   HybridClock clock_;
+  ElapsedClock elapsed_clock_{runtime_};
   LeaseTable leases_;
   LinkDelayDetector link_delay_;
   LoadMonitor load_;

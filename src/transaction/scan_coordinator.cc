@@ -22,6 +22,8 @@ constexpr Duration kIdleCursorTimeout = 10s;
 constexpr Duration kIsolationTimeout = 1s;
 // Reports that start within this time of each other share a snapshot.
 constexpr Duration kSnapshotSharingPeriod = 1s;
+// A report's page may be older only with `allow_stale_pages`.
+constexpr Duration kMaxReportStaleness = 5min;
 // Heartbeats spread a jump of the clocks within this time. A node that has missed them jumps when it receives
 // the snapshot's timestamp.
 constexpr Duration kClockSettlingPeriod = 250ms;
@@ -343,7 +345,30 @@ void ScanCoordinator::finish_verification(ScanMap::iterator entry) {
   advance(entry);
 }
 
+Result<> ScanCoordinator::update_staleness(Scan& scan) const {
+  wire::ScanPosition& position = scan.position;
+  const int64_t now_micros = elapsed_clock_.get_micros();
+  if (!scan.plan.position || scan.is_snapshot_new) {
+    position.set_snapshot_start_micros(now_micros -
+                                       (context_.runtime.now() - scan.snapshot_start_time) / 1us);
+    position.clear_staleness_ms();
+  }
+  // This node's clock may trail that of the previous page's node by the delay of a heartbeat. The division
+  // comes first, so that no value in a token overflows.
+  const int64_t age_ms = now_micros / 1000 - position.snapshot_start_micros() / 1000;
+  position.set_staleness_ms(std::max<uint64_t>(position.staleness_ms(), std::max<int64_t>(age_ms, 0)));
+  position.set_allow_stale_pages(scan.plan.allows_stale_pages);
+  if (scan.request.priority != WorkClass::kReport || scan.plan.allows_stale_pages ||
+      std::cmp_less_equal(position.staleness_ms(), kMaxReportStaleness / 1ms))
+    return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the report's snapshot is {} s old, and the limit is {} s; resend the request with "
+                    "allowStalePages, or start the scan again",
+                    position.staleness_ms() / 1000, kMaxReportStaleness / 1s);
+}
+
 void ScanCoordinator::finish_page(ScanMap::iterator entry) {
+  if (!elapsed_clock_.is_synchronized()) return;
   Scan& scan = entry->second;
   const Time now = context_.runtime.now();
   const bool is_first_page = !scan.plan.position;
@@ -354,8 +379,9 @@ void ScanCoordinator::finish_page(ScanMap::iterator entry) {
     return replace_snapshot(entry, false);
   }
   if (is_first_page && !confirm_volumes(entry)) return;
+  if (const Result<> accepted = update_staleness(scan); !accepted)
+    return finish_scan(entry, tl::unexpected(accepted.error()));
   v1::ScanResponse response = scan.cursor->take_page();
-  if (is_first_page) scan.position.set_staleness_ms((now - scan.snapshot_start_time) / 1ms);
   response.set_staleness_ms(scan.position.staleness_ms());
   if (is_last_page) {
     response.set_next_start_key(scan.position.next_key());
@@ -396,12 +422,13 @@ void ScanCoordinator::finish_partitioning(ScanMap::iterator entry) {
     scan.required_timestamp_floor = version > get_timestamp_floor(context_.map.get_settings()) ? version : 0;
     if (scan.required_timestamp_floor != 0) return;
   }
-  if (!confirm_volumes(entry)) return;
+  if (!elapsed_clock_.is_synchronized() || !confirm_volumes(entry)) return;
+  if (const Result<> accepted = update_staleness(entry->second); !accepted)
+    return finish_scan(entry, tl::unexpected(accepted.error()));
   const Scan scan = std::move(scans_.extract(entry).mapped());
   wire::ScanPosition position = scan.position;
   position.set_next_key(scan.plan.start_key);
   position.set_partition_count(std::min<size_t>(scan.plan.partition_count, scan.plan.volumes.size()));
-  position.set_staleness_ms((context_.runtime.now() - scan.snapshot_start_time) / 1ms);
   v1::ScanResponse response;
   response.set_staleness_ms(position.staleness_ms());
   response.set_snapshot_version(scan.opener ? scan.opener->get_timestamp()

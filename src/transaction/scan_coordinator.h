@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "transaction/elapsed_clock.h"
 #include "transaction/hybrid_clock.h"
 #include "transaction/owner_snapshot_opener.h"
 #include "transaction/scan_cursor.h"
@@ -16,9 +17,10 @@ namespace twinstore {
 // be long, it starts again on a replicated snapshot, which survives a failover.
 class ScanCoordinator {
  public:
-  ScanCoordinator(const NodeContext& context, HybridClock& clock)
+  ScanCoordinator(const NodeContext& context, HybridClock& clock, const ElapsedClock& elapsed_clock)
       : context_(context),
         clock_(clock),
+        elapsed_clock_(elapsed_clock),
         next_id_(static_cast<uint32_t>(context.runtime.generate_random())) {}
 
   // `done` runs by the deadline, possibly inline.
@@ -91,6 +93,8 @@ class ScanCoordinator {
   // Whether timestamps have followed real time while the snapshot opened, as far as one owner's reply shows.
   // Otherwise it releases the snapshot and sets `reopen_time`.
   bool confirm_stable_clock(Scan& scan, uint64_t clock_jump_age_ms);
+  // Sets the age and the consent in `scan.position`. Fails if the caller does not accept that age.
+  Result<> update_staleness(Scan& scan) const;
   // These may erase the scan.
   void advance(ScanMap::iterator entry);
   void handle_error(ScanMap::iterator entry, Error error);
@@ -111,6 +115,7 @@ class ScanCoordinator {
 
   const NodeContext& context_;
   HybridClock& clock_;
+  const ElapsedClock& elapsed_clock_;
   uint32_t next_id_;
   ScanMap scans_;
   std::deque<RecentSnapshot> recent_snapshots_;

@@ -111,6 +111,7 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
   plan.can_gain_volumes =
       request.outcome_keyspace().empty() && can_gain_keyspace(map, {plan.start_key, plan.end_key});
   plan.is_single_page = request.single_page();
+  plan.allows_stale_pages = request.allow_stale_pages();
   plan.needs_replicas = request.partition_count() != 0 || !request.outcome_keyspace().empty();
   plan.range_hash =
       XXH64(plan.end_key.data(), plan.end_key.size(), XXH64(plan.start_key.data(), plan.start_key.size(), 0));
@@ -140,6 +141,7 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
     plan.volumes = std::move(volumes);
   }
   plan.start_key = position->next_key();
+  plan.allows_stale_pages |= position->allow_stale_pages();
   plan.position = std::move(*position);
   return plan;
 }

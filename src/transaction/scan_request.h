@@ -37,6 +37,8 @@ struct ScanPlan {
   // If not 0, the reply has up to this many partition tokens instead of records.
   uint32_t partition_count = 0;
   bool is_single_page = false;
+  // The request or its token has `allow_stale_pages`.
+  bool allows_stale_pages = false;
   // Even the first page reads a replicated snapshot, if the volumes can log one.
   bool needs_replicas = false;
   // From the page token.

@@ -166,9 +166,14 @@ class AuditTest(unittest.TestCase):
         self.append_call("Scan", {"prefix": "state/audit/torn/"}, {"records": records}).scan_id = "torn"
         self.assert_violated("consistent-scan")
 
-    def test_staleness_differs_between_pages(self) -> None:
-        for page in ({"nextPageToken": "a", "stalenessMs": "1"}, {"stalenessMs": "2"}):
-            self.append_call("Scan", {"prefix": "state/audit/empty/"}, page).scan_id = "pages"
+    def test_later_page_repeats_the_staleness(self) -> None:
+        request = {"prefix": "state/audit/empty/"}
+        first = self.append_call(
+            "Scan", request | {"partitionCount": 1}, {"partitionTokens": ["a"], "stalenessMs": "1"}
+        )
+        later = self.append_call("Scan", request | {"pageToken": "a"}, {"stalenessMs": "1"})
+        first.scan_id = later.scan_id = "pages"
+        later.start, later.end = later.start + 5, later.end + 5
         self.assert_violated("consistent-scan")
 
     def append_put_add_and_read(self, read_version: str, read_value: str) -> None:

@@ -33,33 +33,6 @@ class ScanKnownIssueTest : public ScenarioTest {
   v1::ScanRequest request_;
 };
 
-// C61: each page renews the snapshot's lease, whatever the snapshot's age.
-TEST_F(ScanKnownIssueTest, LaterReportPageIsExpectedToLagByOverFiveMinutes) {
-  constexpr int kRecordCount = 17;
-  start_cluster(2);
-  for (int index = 0; index < kRecordCount; ++index)
-    ASSERT_TRUE(put_text("old", fmt::format("north/{:02}", index)));
-  Client& client = get_cluster().add_client(kNorth);
-  request_.set_prefix("north/");
-  request_.set_limit(1);
-  v1::ScanResponse page = read_page(client, WorkClass::kReport).value();
-  const std::string last_key = fmt::format("north/{:02}", kRecordCount - 1);
-  ASSERT_TRUE(put_text("new", last_key));
-  const Time overwrite_time = get_time();
-  for (int index = 1; index < kRecordCount; ++index) {
-    run_for(20s);
-    request_.set_page_token(page.next_page_token());
-    const Result<v1::ScanResponse> next_page = read_page(client, WorkClass::kReport);
-    ASSERT_TRUE(next_page) << next_page.error().message;
-    page = *next_page;
-  }
-  ASSERT_GT(get_time() - overwrite_time, 5min);
-  ASSERT_EQ(page.records(0).key(), last_key);
-  ASSERT_EQ(page.records(0).value().text(), "old");
-  ASSERT_LT(page.staleness_ms(), 5min / 1ms);
-  GTEST_SKIP() << "expected failure: a report's page lags by over 5 minutes, and staleness_ms is lower";
-}
-
 // E9: HybridClock treats a step of up to 10 ms as drift, so the coordinator does not reopen the snapshot.
 TEST_F(ScanKnownIssueTest, ScanAfterASmallClockStepIsExpectedToOmitAnEarlierCommit) {
   start_cluster({.keyspaces = {{"north", kNorth, 1}, {"other", kNorth, 1}}, .scrub_interval = 24h});

@@ -67,13 +67,16 @@ TEST_P(WallClockTest, StalenessOfASharedSnapshotIgnoresAStep) {
   EXPECT_NEAR(wait_for_page(start_page(1)).staleness_ms(), 650, 100);
 }
 
-TEST_P(WallClockTest, NodeWithAnotherClockRepeatsTheStalenessOfTheFirstPage) {
+TEST_P(WallClockTest, NodeWithAnotherClockStatesThePresentAge) {
   step_wall_clock(4);
   wait_for_page(start_page(1));
   run_for(600ms);
   const v1::ScanResponse first = wait_for_page(start_page(1));
   EXPECT_NEAR(first.staleness_ms(), 650, 100);
-  EXPECT_EQ(wait_for_page(start_page(4, first.next_page_token())).staleness_ms(), first.staleness_ms());
+  for (const NodeId node : get_cluster().list_nodes(kNorth)) step_wall_clock(node);
+  run_for(20s);
+  EXPECT_NEAR(wait_for_page(start_page(4, first.next_page_token())).staleness_ms(),
+              first.staleness_ms() + 20'000, 50);
 }
 
 // The wait for the map's confirmation varies, so the bounds are measured: the snapshot opened when the first
@@ -88,7 +91,8 @@ TEST_P(WallClockTest, StalenessOfTheWholeRangeIgnoresSteps) {
   run_for(600ms);
   const v1::ScanResponse first = wait_for_page(start_page(1));
   EXPECT_NEAR(first.staleness_ms(), (world.now() - start_time) / 1.0ms, 50);
-  EXPECT_EQ(wait_for_page(start_page(4, first.next_page_token())).staleness_ms(), first.staleness_ms());
+  const v1::ScanResponse second = wait_for_page(start_page(4, first.next_page_token()));
+  EXPECT_NEAR(second.staleness_ms(), (world.now() - start_time) / 1.0ms, 50);
 }
 
 TEST_P(WallClockTest, DegradedTimeIgnoresAStep) {
