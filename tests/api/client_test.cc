@@ -200,6 +200,20 @@ TEST_F(ClientTest, ReturnsToAnOwnerThatRecovers) {
   EXPECT_EQ(calls.back().first, kOwner);
 }
 
+TEST_F(ClientTest, CallsWithoutAnOwnerStaySpreadThroughARollingRestart) {
+  request.mutable_mutations(0)->set_key("unrouted/key");
+  for (const std::string& url : config.sites["north"]) {
+    nodes[url].is_refusing_connections = true;
+    run_load(100);
+    nodes[url].is_refusing_connections = false;
+  }
+  calls.clear();
+  run_load(1000);
+  std::set<std::string> urls;
+  for (const auto& call : calls) urls.insert(call.first);
+  EXPECT_THAT(urls, testing::UnorderedElementsAreArray(config.sites["north"]));
+}
+
 TEST_F(ClientTest, HedgesAwayFromALiveSiteThatCannotCommit) {
   set_site("north", {.latency = 1h});
   EXPECT_LT(run_load(1000), 400ms);

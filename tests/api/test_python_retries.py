@@ -6,6 +6,8 @@ import re
 import threading
 import time
 import unittest
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from typing import Any
 from unittest import mock
@@ -175,6 +177,69 @@ class RetryTest(unittest.TestCase):
         self.assertEqual(south_urls[::2], ["https://added"] * 2)
         # A URL that the routes lack may be a load balancer, so it remains a fallback.
         self.assertIn(south_urls[1], removed_urls)
+
+
+class NodeSelectionTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.pool_class = self.enterContext(mock.patch("twinstore.dispatcher.ConnectionPool"))
+        self.urls = [f"https://node-{index}" for index in range(6)]
+
+    def test_clients_stay_spread_through_a_rolling_restart_and_growth(self) -> None:
+        # Attempts and discovery run synchronously, and each call is followed by a discovery.
+        self.enterContext(mock.patch("twinstore.dispatcher.WORKER_POOL")).get_value().start_task = lambda task: task()
+        self.enterContext(mock.patch("twinstore.dispatcher.DISCOVERY_INTERVAL_SECONDS", 0))
+        stopped_url = slow_url = ""
+
+        def create_pool(_ca_file: str, _crl_file: str, leave_node: Callable[[str], None], _urls: object) -> mock.Mock:
+            def send_request(url: str, *_: object) -> dict[str, object]:
+                if url == stopped_url:
+                    raise TwinstoreError("unavailable", "")
+                if url == slow_url:
+                    leave_node(url)
+                return {"url": url, "nodes": [{"site": "north", "url": routed_url} for routed_url in self.urls]}
+
+            return mock.Mock(send_request=send_request)
+
+        def list_used_urls() -> list[str]:
+            return [client.call_admin("GetStatus")["url"] for client in clients]
+
+        self.pool_class.side_effect = create_pool
+        clients = [Client(replace(CONFIG, sites={"north": self.urls}), timeout=60) for _ in range(200)]
+        initial_urls = list_used_urls()
+        self.assertEqual(len(set(initial_urls)), 6)
+        for url in self.urls:
+            stopped_url = url
+            successors = {used for used, initial in zip(list_used_urls(), initial_urls, strict=True) if initial == url}
+            self.assertGreater(len(successors), 1)
+            stopped_url, slow_url = "", url
+            self.assertNotIn(url, list_used_urls() + list_used_urls())
+            slow_url = ""
+            list_used_urls()
+            self.assertEqual(list_used_urls(), initial_urls)
+        self.urls.append("https://added")
+        list_used_urls()
+        moved_urls = {used for used, initial in zip(list_used_urls(), initial_urls, strict=True) if used != initial}
+        self.assertEqual(moved_urls, {"https://added"})
+
+    def create_client_with_silent_urls(self, timeout: float) -> Client:
+        """Only its last-ranked URL answers."""
+        is_finished = threading.Event()
+        self.addCleanup(is_finished.set)
+        self.pool_class().send_request = lambda url, *_: {"url": url} if url == self.urls[5] else is_finished.wait()
+        self.enterContext(mock.patch("twinstore.dispatcher.DIALER")).probe_hosts.return_value = [("node-5", 443)]
+        with mock.patch("random.randrange", return_value=0):
+            return Client(replace(CONFIG, sites={"north": self.urls[:3], "south": self.urls[3:]}), timeout=timeout)
+
+    def test_call_after_slow_replies_finds_the_only_live_url_within_its_timeout(self) -> None:
+        client = self.create_client_with_silent_urls(timeout=11)
+        client._dispatcher._mean_latency = 1
+        self.assertEqual(client.call_admin("GetStatus"), {"url": self.urls[5]})
+
+    def test_more_concurrent_calls_than_retry_tokens_find_the_only_live_url(self) -> None:
+        client = self.create_client_with_silent_urls(timeout=30)
+        with ThreadPoolExecutor(60) as executor:
+            replies = list(executor.map(client.call_admin, ["GetStatus"] * 60))
+        self.assertEqual(replies, [{"url": self.urls[5]}] * 60)
 
 
 class ArgumentTypeTest(unittest.TestCase):

@@ -75,31 +75,32 @@ class ClientConfig:
         return cls(**fields)
 
 
-@dataclass
 class Site:
-    name: str
-    urls: list[str]
-    # Requests go to one node until it fails or is slow.
-    node_index: int
-    suspect_until: float = -math.inf
-    # Ascending indexes of the URLs that the latest routes list. The others are removed nodes, aliases or proxies.
-    routed_indexes: list[int] = field(default_factory=list)
+    """Each client ranks a site's URLs at random, so that clients stay spread over the nodes whichever of them fail."""
 
-    def select_next_index(self, index: int) -> int:
-        """Cycles through `routed_indexes`, with one random other URL per cycle as a fallback."""
-        if not self.routed_indexes:
-            return (index + 1) % len(self.urls)
-        if index not in self.routed_indexes:
-            return self.routed_indexes[0]
-        if index != self.routed_indexes[-1]:
-            return self.routed_indexes[self.routed_indexes.index(index) + 1]
-        fallback_indexes = [other for other in range(len(self.urls)) if other not in self.routed_indexes]
-        return random.choice(fallback_indexes) if fallback_indexes else 0
+    def __init__(self, name: str, urls: Sequence[str]) -> None:
+        self.name = name
+        # In the order of preference.
+        self.urls: list[str] = []
+        for url in dict.fromkeys(urls):
+            self.add_url(url)
+        # Requests go to one node until it fails or is slow, or the first one has recovered.
+        self.current_url = self.urls[0]
+        self.suspect_until = -math.inf
+        # Those of `urls` that the latest routes list. The others are removed nodes, aliases or proxies.
+        self.routed_urls: list[str] = []
 
-    def select_other_index(self, index: int) -> int:
-        """Returns a random other index, from `routed_indexes` if possible; `index` if the site has one URL."""
-        others = [other for other in range(len(self.urls)) if other != index]
-        return random.choice([other for other in others if other in self.routed_indexes] or others or [index])
+    def add_url(self, url: str) -> None:
+        self.urls.insert(len(self.urls) - random.randrange(len(self.urls) + 1), url)
+
+    def select_next_url(self, url: str) -> str:
+        """Cycles through `routed_urls`, with one random other URL per cycle as a fallback."""
+        cycle = self.routed_urls or self.urls
+        if url not in cycle:
+            return cycle[0]
+        if url != cycle[-1]:
+            return cycle[cycle.index(url) + 1]
+        return random.choice([other for other in self.urls if other not in cycle] or cycle[:1])
 
 
 @dataclass(frozen=True)
@@ -118,9 +119,7 @@ class Dispatcher:
         urls = [url for site_urls in config.sites.values() for url in site_urls]
         self.pool = ConnectionPool(str(config.ca_file), str(config.crl_file), self._leave_node, urls)
         names = sorted(config.sites, key=lambda name: (name != config.home_site, random.random()))
-        self._sites = [
-            Site(name, list(config.sites[name]), random.randrange(len(config.sites[name]))) for name in names
-        ]
+        self._sites = [Site(name, config.sites[name]) for name in names]
         headers = {
             "Authorization": f"Bearer {config.token}",
             "Content-Type": "application/json",
@@ -136,6 +135,7 @@ class Dispatcher:
         self._probe_time = -math.inf
         # The URLs that answered the probes of `_probe_time`.
         self._live_urls: set[str] = set()
+        self._slow_urls: set[str] = set()
 
     def call_method(
         self, method: str, request: JsonObject, timeout: float, *, is_read_only: bool, is_idempotent: bool = True
@@ -163,15 +163,6 @@ class Dispatcher:
             nonlocal progress_time
             progress_time = time.monotonic()
 
-        def lacks_handshakes() -> bool:
-            return all(attempt.is_connecting.is_set() for attempt in in_flight)
-
-        def needs_probes() -> bool:
-            # An established connection may be silent too, and at these limits only failover can start an attempt.
-            is_at_limit = len(in_flight) >= MAX_ATTEMPTS_IN_FLIGHT or self._retry_tokens < 1
-            # A busy node defers handshakes too.
-            return send_deadline == math.inf and (is_at_limit or lacks_handshakes())
-
         def run_attempt(attempt: Attempt) -> None:
             path = f"/twinstore.v1.{method}"
             try:
@@ -186,21 +177,16 @@ class Dispatcher:
             if now >= next_attempt_time and in_flight:
                 # A hedge would take half of the link from an attempt that is transferring data.
                 next_attempt_time = max(next_attempt_time, progress_time + hedge_delay) if may_send() else math.inf
-            if now >= next_attempt_time and len(in_flight) >= 2 and needs_probes():
-                # Many URLs may be blocked or removed, so the last attempt waits for one that answers.
-                next_attempt_time = self._start_probes() + MIN_HEDGE_DELAY_SECONDS
             if now >= next_attempt_time:
-                attempt = self._select_node(in_flight, is_retry=bool(errors))
-                leaves_silent_urls = needs_probes() and self._is_only_live_attempt(attempt, in_flight)
-                # A probe may be answered only after the last attempt has started.
-                follows_probe = attempt.is_selected_by_probe and needs_probes() and lacks_handshakes()
-                max_count = MAX_ATTEMPTS_IN_FLIGHT + (leaves_silent_urls or follows_probe)
-                # The budget never blocks failover: the first hedge, or one that leaves silent URLs for a live one.
-                is_failover = len(in_flight) < 2 or leaves_silent_urls
-                if len(in_flight) < max_count and (is_failover or self._take_retry_token()):
+                # After a busy reply, silence is probably overload, to which probes would add.
+                attempt = self._select_attempt(
+                    in_flight, hedge_delay, is_retry=bool(errors), may_probe=send_deadline == math.inf
+                )
+                if attempt:
                     in_flight.append(attempt)
-                    WORKER_POOL.get_value().start_task(partial(run_attempt, in_flight[-1]))
-                next_attempt_time = now + hedge_delay * len(in_flight) if is_idempotent else math.inf
+                    WORKER_POOL.get_value().start_task(partial(run_attempt, attempt))
+                check_delay = hedge_delay if len(in_flight) == 1 else MIN_HEDGE_DELAY_SECONDS
+                next_attempt_time = now + check_delay if is_idempotent else math.inf
             try:
                 attempt, reply = replies.get(timeout=min(next_attempt_time, deadline) - now)
             except queue.Empty:
@@ -228,7 +214,7 @@ class Dispatcher:
         # Otherwise the next call would select the same silent nodes.
         for attempt in in_flight:
             self._suspect_node(attempt)
-        if in_flight and needs_probes():
+        if in_flight and send_deadline == math.inf:
             self._start_probes()
         if sent := [attempt for attempt in in_flight if not attempt.is_connecting.is_set()]:
             errors.append(TwinstoreError("deadline_exceeded", f"{sent[0].url} did not reply within {timeout:g} s"))
@@ -248,6 +234,23 @@ class Dispatcher:
             return 0 if failure_count == 1 else backoff * random.uniform(1, 1.5)
         return math.inf
 
+    def _select_attempt(
+        self, in_flight: list[Attempt], hedge_delay: float, *, is_retry: bool, may_probe: bool
+    ) -> Attempt | None:
+        """Returns the attempt to start beside `in_flight`, or None to keep waiting.
+
+        The budget never blocks failover: the first hedge, or one that leaves silent URLs for one that answers a probe.
+        """
+        if len(in_flight) < 2:
+            return self._select_node(in_flight, is_retry=is_retry)
+        if may_probe and self._start_probes() + MIN_HEDGE_DELAY_SECONDS > time.monotonic():
+            return None
+        attempt = self._select_node(in_flight, is_retry=is_retry)
+        if may_probe and self._is_only_live_attempt(attempt, in_flight):
+            return attempt
+        is_due = attempt.start_time >= in_flight[-1].start_time + hedge_delay * len(in_flight)
+        return attempt if is_due and len(in_flight) < MAX_ATTEMPTS_IN_FLIGHT and self._take_retry_token() else None
+
     def _select_node(self, in_flight: list[Attempt], *, is_retry: bool) -> Attempt:
         now = time.monotonic()
         with self._lock.get_value():
@@ -255,18 +258,18 @@ class Dispatcher:
                 self._sites,
                 key=lambda site: (sum(attempt.site is site for attempt in in_flight), max(site.suspect_until, now)),
             )
-            index = site.node_index
+            url = site.current_url
             for _ in range(sum(attempt.site is site for attempt in in_flight)):
-                index = site.select_next_index(index)
+                url = site.select_next_url(url)
             # A load balancer may ignore probes, so they replace only a selection that is likely to be silent.
             prefers_live_url = bool(in_flight) or (site.suspect_until > now and not is_retry)
             has_recent_probes = now < self._probe_time + PROBE_INTERVAL_SECONDS
-            if prefers_live_url and has_recent_probes and site.urls[index] not in self._live_urls:
+            if prefers_live_url and has_recent_probes and url not in self._live_urls:
                 unused_urls = self._live_urls - {attempt.url for attempt in in_flight}
                 for candidate in [site, *self._sites] if len(in_flight) >= len(self._sites) else [site]:
-                    if urls := [url for url in candidate.urls if url in unused_urls]:
-                        return Attempt(candidate, random.choice(urls), now, is_selected_by_probe=True)
-            return Attempt(site, site.urls[index], now)
+                    if urls := [other for other in candidate.urls if other in unused_urls]:
+                        return Attempt(candidate, urls[0], now, is_selected_by_probe=True)
+            return Attempt(site, url, now)
 
     def _is_only_live_attempt(self, attempt: Attempt, in_flight: list[Attempt]) -> bool:
         """Whether the URL of `attempt` answered the probes, and none of `in_flight` did. A busy node answers them."""
@@ -300,16 +303,16 @@ class Dispatcher:
         with self._lock.get_value():
             attempt.site.suspect_until = -math.inf
             if attempt.is_selected_by_probe:
-                attempt.site.node_index = attempt.site.urls.index(attempt.url)
+                attempt.site.current_url = attempt.url
             self._mean_latency += (time.monotonic() - attempt.start_time - self._mean_latency) / 16
             if time.monotonic() < self._discovery_time + DISCOVERY_INTERVAL_SECONDS:
                 return
             self._discovery_time = time.monotonic()
         # The call has succeeded, even if the process cannot start another thread.
         with contextlib.suppress(RuntimeError):
-            WORKER_POOL.get_value().start_task(partial(self._discover_nodes, attempt.url))
+            WORKER_POOL.get_value().start_task(partial(self._discover_nodes, attempt.site, attempt.url))
 
-    def _discover_nodes(self, url: str) -> None:
+    def _discover_nodes(self, used_site: Site, url: str) -> None:
         """Adds the nodes that `url` lists to their sites, if they answer: a firewall may block unlisted ones."""
         sites = {site.name: site for site in self._sites}
         nodes = self._fetch_nodes(url)
@@ -319,13 +322,26 @@ class Dispatcher:
             site = sites.get(node["site"])
             if site and node["url"] not in site.urls and self._fetch_nodes(node["url"]):
                 with self._lock.get_value():
-                    site.urls.append(node["url"])
+                    site.add_url(node["url"])
         routed_urls = {node["url"] for node in nodes}
         with self._lock.get_value():
             for site in self._sites:
-                site.routed_indexes = [index for index, known_url in enumerate(site.urls) if known_url in routed_urls]
-                if site.routed_indexes and site.urls[site.node_index] not in routed_urls | {url}:
-                    site.node_index = site.select_other_index(site.node_index)
+                site.routed_urls = [known_url for known_url in site.urls if known_url in routed_urls]
+                if site.routed_urls and site.current_url not in routed_urls | {url}:
+                    site.current_url = site.routed_urls[0]
+        self._return_to_first_node(used_site)
+
+    def _return_to_first_node(self, site: Site) -> None:
+        """Without this, a node that has restarted or been added would get no clients. A load balancer is kept."""
+        with self._lock.get_value():
+            if site.current_url not in site.routed_urls[1:]:
+                return
+            url = site.routed_urls[0]
+            self._slow_urls.discard(url)
+        if self._fetch_nodes(url):
+            with self._lock.get_value():
+                if url not in self._slow_urls:
+                    site.current_url = url
 
     def _fetch_nodes(self, url: str) -> list[JsonObject]:
         """Returns an empty list if the request fails. Postpones the next discovery, so that only one runs."""
@@ -340,13 +356,14 @@ class Dispatcher:
     def _suspect_node(self, attempt: Attempt) -> None:
         with self._lock.get_value():
             attempt.site.suspect_until = time.monotonic() + SUSPICION_SECONDS
-            attempt.site.node_index = attempt.site.select_next_index(attempt.site.urls.index(attempt.url))
+            attempt.site.current_url = attempt.site.select_next_url(attempt.url)
 
     def _leave_node(self, url: str) -> None:
         with self._lock.get_value():
+            self._slow_urls.add(url)
             for site in self._sites:
-                if site.urls[site.node_index] == url:
-                    site.node_index = site.select_other_index(site.node_index)
+                if site.current_url == url:
+                    site.current_url = site.select_next_url(url)
 
     def _take_retry_token(self) -> bool:
         with self._lock.get_value():

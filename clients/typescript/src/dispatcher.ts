@@ -3,18 +3,19 @@
 import { readFileSync } from "node:fs";
 
 import { configureTextEncoding, getTextEncoding } from "@bufbuild/protobuf/wire";
-import { type CallOptions, Code, ConnectError, createClient, type Transport } from "@connectrpc/connect";
+import { type CallOptions, Code, ConnectError, type Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-node";
 
 import { lookUpAddresses, prefetchNames } from "./address-cache.js";
 import { disableNagleAlgorithm } from "./agent-options.js";
 import type { ClientConfig } from "./config.js";
 import { closeIdleConnectionsAfterSilence } from "./dead-connections.js";
-import { type Download, monitorDownloads } from "./download-monitor.js";
+import { monitorDownloads } from "./download-monitor.js";
 import { classifyError, combineErrors, getRetryAfterMs, isOutcomeUnknown } from "./errors.js";
-import { RecordService } from "./generated/twinstore/v1/record_pb.js";
+import { type GetRoutesResponse, RecordService } from "./generated/twinstore/v1/record_pb.js";
 import { HandshakeAgent } from "./handshake-agent.js";
 import { NodeProber } from "./node-prober.js";
+import { type Endpoint, Site } from "./site.js";
 
 const minHedgeDelayMs = 300;
 /** Node.js does not show an upload's progress, so a hedge allows for 2 Mb/s, within this fraction of the timeout. */
@@ -32,44 +33,17 @@ const retryRatio = 0.1;
 const maxRetryTokens = 20;
 const discoveryIntervalMs = 10_000;
 const discoveryTimeoutMs = 2000;
+/** By performance.now(), a timer can fire this much early. */
+const timerToleranceMs = 2;
+const slowNodeHeader = "twinstore-slow-node";
 
 // The default decoder of @bufbuild/protobuf drops a string's leading U+FEFF, and a transport has no option for it.
 const textDecoder = new TextDecoder("utf-8", { ignoreBOM: true });
 configureTextEncoding({ ...getTextEncoding(), decodeUtf8: (bytes) => textDecoder.decode(bytes) });
 
-interface Site {
-  name: string;
-  urls: string[];
-  transports: Transport[];
-  downloads: Download[];
-  /** Requests go to one node until it fails or is slow. */
-  nodeIndex: number;
-  suspectUntil: number;
-  /** Ascending indexes of the URLs that the latest routes list. The others are removed nodes, aliases or proxies. */
-  routedIndexes: number[];
-}
-
-function selectRandomIndex(indexes: number[]): number | undefined {
-  return indexes[Math.floor(Math.random() * indexes.length)];
-}
-
-/** Cycles through `routedIndexes`, with one random other URL per cycle as a fallback. */
-function selectNextIndex({ urls, routedIndexes }: Site, index: number): number {
-  if (routedIndexes.length === 0) return (index + 1) % urls.length;
-  if (!routedIndexes.includes(index)) return routedIndexes[0];
-  const fallbackIndexes = [...urls.keys()].filter((other) => !routedIndexes.includes(other));
-  return routedIndexes.find((other) => other > index) ?? selectRandomIndex(fallbackIndexes) ?? 0;
-}
-
-/** Returns a random other index, from `routedIndexes` if possible; `index` if the site has one URL. */
-function selectOtherIndex({ urls, routedIndexes }: Site, index: number): number {
-  const others = [...urls.keys()].filter((other) => other !== index);
-  return selectRandomIndex(others.filter((other) => routedIndexes.includes(other))) ?? selectRandomIndex(others) ?? index;
-}
-
 interface Attempt {
   site: Site;
-  nodeIndex: number;
+  endpoint: Endpoint;
   startTime: number;
   isSelectedByProbe?: boolean;
 }
@@ -110,15 +84,7 @@ export class Dispatcher {
     void prefetchNames(names, this.closure.signal);
     disableNagleAlgorithm(this.agent);
     closeIdleConnectionsAfterSilence(this.agent);
-    this.sites = sites.map(([name, urls]) => ({
-      name,
-      urls: [...urls],
-      transports: urls.map((url) => this.createTransport(url)),
-      downloads: urls.map((url) => monitorDownloads(new URL(url).host)),
-      nodeIndex: Math.floor(Math.random() * urls.length),
-      suspectUntil: 0,
-      routedIndexes: [],
-    }));
+    this.sites = sites.map(([name, urls]) => new Site(name, urls.map((url) => this.createEndpoint(url))));
     this.headers = { authorization: `Bearer ${config.token}` };
     if (priority) this.headers["twinstore-priority"] = priority;
     if (config.office) this.headers["twinstore-office"] = config.office;
@@ -157,20 +123,14 @@ export class Dispatcher {
           reject(combineErrors(errors, call.isReadOnly));
         }
       };
-      const lacksHandshakes = (attempts: Attempt[]): boolean =>
-        attempts.every(({ site, nodeIndex }) => this.agent.isConnecting(site.urls[nodeIndex]));
-      const needsProbes = (attempts: Attempt[]): boolean => {
-        // An established connection may be silent too, and at these limits only failover can start an attempt.
-        const isAtLimit = attempts.length >= maxAttemptsInFlight || this.retryTokens < 1;
-        // A busy node defers handshakes too.
-        return sendDeadline === deadline && (isAtLimit || lacksHandshakes(attempts));
-      };
+      // After a busy reply, silence is probably overload, to which probes would add.
+      const mayProbe = (): boolean => sendDeadline === deadline;
       const handleFailure = (attempt: Attempt, reason: unknown): void => {
         if (cancellation.signal.aborted) return;
         inFlight.delete(attempt);
         const error = classifyError(reason);
         errors.push(error);
-        if (errors.length === 1 && error.code === Code.DeadlineExceeded && needsProbes([attempt, ...inFlight])) this.startProbes();
+        if (errors.length === 1 && error.code === Code.DeadlineExceeded && mayProbe()) this.startProbes();
         isAmbiguous ||= isOutcomeUnknown(error);
         const delayMs = this.planRetry(attempt, error, errors.length, call.isIdempotent);
         isStopped ||= delayMs === Infinity;
@@ -190,28 +150,17 @@ export class Dispatcher {
         const timeoutMs = Math.floor(deadline - performance.now());
         if (timeoutMs < 1) return scheduleAttempt(Infinity);
         // A hedge would take half of the link from a response that is arriving.
-        const progressTime = Math.max(...[...inFlight].map(({ site, nodeIndex }) => site.downloads[nodeIndex].progressTime));
+        const progressTime = Math.max(...[...inFlight].map(({ endpoint }) => endpoint.download.progressTime));
         const waitMs = progressTime + minHedgeDelayMs - performance.now();
         if (waitMs > 0) return scheduleAttempt(waitMs);
-        if (inFlight.size >= 2 && needsProbes([...inFlight])) {
-          // Many URLs may be blocked or removed, so the last attempt waits for one that answers.
-          const probeWaitMs = this.startProbes() + minHedgeDelayMs - performance.now();
-          if (probeWaitMs > 0) return scheduleAttempt(probeWaitMs);
-        }
-        const attempt = this.selectNode([...inFlight], errors.length > 0);
-        const leavesSilentUrls = needsProbes([...inFlight]) && this.isOnlyLiveAttempt(attempt, [...inFlight]);
-        // A probe may be answered only after the last attempt has started.
-        const followsProbe = attempt.isSelectedByProbe && needsProbes([...inFlight]) && lacksHandshakes([...inFlight]);
-        const maxCount = maxAttemptsInFlight + (leavesSilentUrls || followsProbe ? 1 : 0);
-        // The budget never blocks failover: the first hedge, or one that leaves silent URLs for a live one.
-        const isFailover = inFlight.size < 2 || leavesSilentUrls;
-        if (inFlight.size < maxCount && (isFailover || this.takeRetryToken())) {
+        const attempt = this.selectAttempt([...inFlight], hedgeDelayMs, errors.length > 0, mayProbe());
+        if (attempt) {
           inFlight.add(attempt);
           const onHeader = (headers: Headers): void => {
-            if (headers.has("twinstore-slow-node")) this.leaveNode(attempt);
+            if (headers.has(slowNodeHeader)) this.leaveNode(attempt);
           };
           const options = { headers: this.headers, timeoutMs, signal: cancellation.signal, onHeader };
-          call.send(attempt.site.transports[attempt.nodeIndex], options).then(
+          call.send(attempt.endpoint.transport, options).then(
             (response) => {
               clearTimeout(timer);
               inFlight.delete(attempt);
@@ -222,7 +171,8 @@ export class Dispatcher {
             (reason) => handleFailure(attempt, reason),
           );
         }
-        scheduleAttempt(call.isIdempotent ? hedgeDelayMs * inFlight.size : Infinity);
+        const checkDelayMs = inFlight.size === 1 ? hedgeDelayMs : minHedgeDelayMs;
+        scheduleAttempt(call.isIdempotent ? checkDelayMs : Infinity);
       };
       startAttempt();
     });
@@ -240,6 +190,19 @@ export class Dispatcher {
     return failureCount === 1 ? 0 : backoffMs * jitter;
   }
 
+  /**
+   * Returns the attempt to start beside `inFlight`, or undefined to keep waiting. The budget never blocks failover: the
+   * first hedge, or one that leaves silent URLs for one that answers a probe.
+   */
+  private selectAttempt(inFlight: Attempt[], hedgeDelayMs: number, isRetry: boolean, mayProbe: boolean): Attempt | undefined {
+    if (inFlight.length < 2) return this.selectNode(inFlight, isRetry);
+    if (mayProbe && this.startProbes() + minHedgeDelayMs - timerToleranceMs > performance.now()) return undefined;
+    const attempt = this.selectNode(inFlight, isRetry);
+    if (mayProbe && this.isOnlyLiveAttempt(attempt, inFlight)) return attempt;
+    const dueTime = inFlight[inFlight.length - 1].startTime + hedgeDelayMs * inFlight.length - timerToleranceMs;
+    return attempt.startTime >= dueTime && inFlight.length < maxAttemptsInFlight && this.takeRetryToken() ? attempt : undefined;
+  }
+
   private selectNode(inFlight: Attempt[], isRetry: boolean): Attempt {
     const now = performance.now();
     const countAttempts = (site: Site): number => inFlight.filter((attempt) => attempt.site === site).length;
@@ -248,31 +211,30 @@ export class Dispatcher {
         countAttempts(left) - countAttempts(right) ||
         Math.max(left.suspectUntil, now) - Math.max(right.suspectUntil, now),
     );
-    let { nodeIndex } = site;
-    for (let count = countAttempts(site); count > 0; --count) nodeIndex = selectNextIndex(site, nodeIndex);
+    let endpoint = site.currentEndpoint;
+    for (let count = countAttempts(site); count > 0; --count) endpoint = site.selectNextEndpoint(endpoint);
     // A load balancer may ignore probes, so they replace only a selection that is likely to be silent.
     const prefersLiveUrl = inFlight.length > 0 || (site.suspectUntil > now && !isRetry);
-    if (prefersLiveUrl && !this.prober.isLive(site.urls[nodeIndex])) {
-      const usedUrls = inFlight.map((attempt) => attempt.site.urls[attempt.nodeIndex]);
-      const isUsable = (url: string): boolean => this.prober.isLive(url) && !usedUrls.includes(url);
+    if (prefersLiveUrl && !this.prober.isLive(endpoint.url)) {
+      const isUsable = ({ url }: Endpoint): boolean => this.prober.isLive(url) && inFlight.every((other) => other.endpoint.url !== url);
       for (const candidate of inFlight.length >= this.sites.length ? [site, ...this.sites] : [site]) {
-        const liveIndex = selectRandomIndex([...candidate.urls.keys()].filter((index) => isUsable(candidate.urls[index])));
-        if (liveIndex !== undefined) return { site: candidate, nodeIndex: liveIndex, startTime: now, isSelectedByProbe: true };
+        const liveEndpoint = candidate.endpoints.find(isUsable);
+        if (liveEndpoint) return { site: candidate, endpoint: liveEndpoint, startTime: now, isSelectedByProbe: true };
       }
     }
-    return { site, nodeIndex, startTime: now };
+    return { site, endpoint, startTime: now };
   }
 
   /** Whether the URL of `attempt` answered the probes, and none of `inFlight` did. A busy node answers them. */
   private isOnlyLiveAttempt(attempt: Attempt, inFlight: Attempt[]): boolean {
-    const isLive = ({ site, nodeIndex }: Attempt): boolean => this.prober.isLive(site.urls[nodeIndex]);
+    const isLive = ({ endpoint }: Attempt): boolean => this.prober.isLive(endpoint.url);
     return isLive(attempt) && !inFlight.some(isLive);
   }
 
   /** Returns when the latest probes started. */
   private startProbes(): number {
-    if (this.closure.signal.aborted || this.sites.every(({ urls }) => urls.length === 1)) return -Infinity;
-    return this.prober.startProbes(this.sites.flatMap(({ urls }) => urls));
+    if (this.closure.signal.aborted || this.sites.every(({ endpoints }) => endpoints.length === 1)) return -Infinity;
+    return this.prober.startProbes(this.sites.flatMap(({ endpoints }) => endpoints.map(({ url }) => url)));
   }
 
   private recordSuccess(attempt: Attempt, inFlight: Set<Attempt>): void {
@@ -280,48 +242,61 @@ export class Dispatcher {
       if (overtaken.startTime < attempt.startTime) this.suspectNode(overtaken);
     }
     attempt.site.suspectUntil = 0;
-    if (attempt.isSelectedByProbe) attempt.site.nodeIndex = attempt.nodeIndex;
+    if (attempt.isSelectedByProbe) attempt.site.currentEndpoint = attempt.endpoint;
     this.agent.recordSuccess();
     this.meanLatencyMs += (performance.now() - attempt.startTime - this.meanLatencyMs) / 16;
     if (performance.now() < this.discoveryTime + discoveryIntervalMs) return;
     this.discoveryTime = performance.now();
-    this.discoverNodes(attempt.site.transports[attempt.nodeIndex]).catch(() => {});
+    this.discoverNodes(attempt).catch(() => {});
   }
 
   private createTransport(baseUrl: string): Transport {
     return createConnectTransport({ baseUrl, httpVersion: "1.1", nodeOptions: { agent: this.agent } });
   }
 
+  private createEndpoint(url: string): Endpoint {
+    return { url, transport: this.createTransport(url), download: monitorDownloads(new URL(url).host) };
+  }
+
+  private async fetchRoutes({ transport }: Endpoint): Promise<{ nodes: GetRoutesResponse["nodes"]; isSlow: boolean }> {
+    this.closure.signal.throwIfAborted();
+    const { message, header } = await transport.unary(RecordService.method.getRoutes, undefined, discoveryTimeoutMs, this.headers, {});
+    return { nodes: message.nodes, isSlow: header.has(slowNodeHeader) };
+  }
+
   /** Adds the nodes that `source` lists to their sites, if they answer: a firewall may block unlisted ones. */
-  private async discoverNodes(source: Transport): Promise<void> {
-    const options = { headers: this.headers, timeoutMs: discoveryTimeoutMs };
-    const { nodes } = await createClient(RecordService, source).getRoutes({}, options);
-    if (this.closure.signal.aborted) return;
+  private async discoverNodes(source: Attempt): Promise<void> {
+    const { nodes } = await this.fetchRoutes(source.endpoint);
     await Promise.allSettled(
       nodes.map(async (node) => {
         const site = this.sites.find(({ name }) => name === node.site);
-        if (!site || site.urls.includes(node.url)) return;
-        const transport = this.createTransport(node.url);
-        await createClient(RecordService, transport).getRoutes({}, options);
-        site.urls.push(node.url);
-        site.transports.push(transport);
-        site.downloads.push(monitorDownloads(new URL(node.url).host));
+        if (!site || site.endpoints.some(({ url }) => url === node.url)) return;
+        const endpoint = this.createEndpoint(node.url);
+        await this.fetchRoutes(endpoint);
+        site.addEndpoint(endpoint);
       }),
     );
     for (const site of this.sites) {
-      site.routedIndexes = [...site.urls.keys()].filter((index) => nodes.some(({ url }) => url === site.urls[index]));
-      const isUsable = site.routedIndexes.includes(site.nodeIndex) || site.transports[site.nodeIndex] === source;
-      if (site.routedIndexes.length > 0 && !isUsable) site.nodeIndex = selectOtherIndex(site, site.nodeIndex);
+      site.routedEndpoints = site.endpoints.filter(({ url }) => nodes.some((node) => node.url === url));
+      const isUsable = [source.endpoint, ...site.routedEndpoints].includes(site.currentEndpoint);
+      if (site.routedEndpoints.length > 0 && !isUsable) site.currentEndpoint = site.routedEndpoints[0];
     }
+    await this.returnToFirstNode(source.site);
   }
 
-  private suspectNode(attempt: Attempt): void {
-    attempt.site.suspectUntil = performance.now() + suspicionMs;
-    attempt.site.nodeIndex = selectNextIndex(attempt.site, attempt.nodeIndex);
+  /** Without this, a node that has restarted or been added would get no clients. A load balancer is kept. */
+  private async returnToFirstNode(site: Site): Promise<void> {
+    const [first, ...others] = site.routedEndpoints;
+    if (others.includes(site.currentEndpoint) && !(await this.fetchRoutes(first)).isSlow) site.currentEndpoint = first;
   }
 
-  private leaveNode({ site, nodeIndex }: Attempt): void {
-    if (site.nodeIndex === nodeIndex) site.nodeIndex = selectOtherIndex(site, nodeIndex);
+  private suspectNode({ site, endpoint }: Attempt): void {
+    site.suspectUntil = performance.now() + suspicionMs;
+    site.currentEndpoint = site.selectNextEndpoint(endpoint);
+  }
+
+  private leaveNode({ site, endpoint }: Attempt): void {
+    if (site.currentEndpoint === endpoint) site.currentEndpoint = site.selectNextEndpoint(endpoint);
   }
 
   private takeRetryToken(): boolean {

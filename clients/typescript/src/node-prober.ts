@@ -1,12 +1,18 @@
 // Finds the URLs behind which a process runs, without the cost of a TLS handshake.
 
 import { connect, type Socket } from "node:net";
+import { urlToHttpOptions } from "node:url";
 
 import { lookUpAddresses } from "./address-cache.js";
-import { parseHost } from "./handshake-agent.js";
 
 const probeIntervalMs = 10_000;
 const probeTimeoutMs = 2000;
+const httpsPort = 443;
+
+function parseHost(url: string): { host: string; port: number } {
+  const { hostname, port } = urlToHttpOptions(new URL(url));
+  return { host: hostname ?? "", port: Number(port ?? httpsPort) };
+}
 
 export class NodeProber {
   private startTime = -Infinity;

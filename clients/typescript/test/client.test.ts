@@ -16,7 +16,6 @@ import { createConnectTransport } from "@connectrpc/connect-node";
 
 import { type Call, Dispatcher } from "../src/dispatcher.js";
 import { createRefusal } from "../src/errors.js";
-import { HandshakeAgent } from "../src/handshake-agent.js";
 import {
   AdminService,
   Client,
@@ -27,6 +26,7 @@ import {
   readClientConfig,
   RecordService,
 } from "../src/index.js";
+import { NodeProber } from "../src/node-prober.js";
 
 const labDirectory = process.env.TWINSTORE_LAB_DIRECTORY ?? assert.fail("TWINSTORE_LAB_DIRECTORY is not set");
 const config = { ...readClientConfig(`${labDirectory}/client.json`), home_site: "north" };
@@ -107,7 +107,7 @@ void test("a busy commit whose retry gets no handshake fails as busy", async (co
 void test("failover prefers nodes that the routes list", async (context) => {
   const [northUrl, addedUrl] = ["https://127.0.0.1", "https://127.0.0.2"];
   const removedUrls = Array.from({ length: 24 }, (_, index) => `https://127.0.2.${index + 1}`);
-  const unary = () => Promise.resolve({ message: { nodes: [{ site: "south", url: addedUrl }] } });
+  const unary = () => Promise.resolve({ header: new Headers(), message: { nodes: [{ site: "south", url: addedUrl }] } });
   const prototype = Dispatcher.prototype as unknown as { createTransport: (url: string) => unknown };
   context.mock.method(prototype, "createTransport", (url: string) => ({ url, unary }));
   const dispatcher = new Dispatcher({ ...config, sites: { north: [northUrl], south: removedUrls } });
@@ -126,6 +126,61 @@ void test("failover prefers nodes that the routes list", async (context) => {
   assert.deepEqual([southUrls[0], southUrls[2]], [addedUrl, addedUrl]);
   // A URL that the routes lack may be a load balancer, so it remains a fallback.
   assert.ok(removedUrls.includes(southUrls[1]));
+});
+
+void test("a rolling restart leaves the clients spread over the nodes", async (context) => {
+  const urls = Array.from({ length: 6 }, (_, index) => `https://127.0.0.${index + 1}`);
+  const routes = { nodes: urls.map((url) => ({ site: "north", url })) };
+  let [stoppedUrl, slowUrl] = ["", ""];
+  const prototype = Dispatcher.prototype as unknown as { createTransport: (url: string) => unknown };
+  context.mock.method(prototype, "createTransport", (url: string) => ({
+    url,
+    unary: () => Promise.resolve({ header: new Headers(url === slowUrl ? { "twinstore-slow-node": "true" } : {}), message: routes }),
+  }));
+  const send = (transport: Transport) => {
+    const { url } = transport as Transport & { url: string };
+    return url === stoppedUrl ? Promise.reject(createRefusal("", Code.Unavailable)) : Promise.resolve(url);
+  };
+  const dispatchers = Array.from({ length: 200 }, () => new Dispatcher({ ...config, sites: { north: urls } }));
+  context.after(() => dispatchers.forEach((dispatcher) => dispatcher.close()));
+  // Each call is followed by a discovery.
+  const listUsedUrls = async () => {
+    const call = { send, timeoutMs: 30_000, isReadOnly: true, isIdempotent: true };
+    for (const dispatcher of dispatchers) Object.assign(dispatcher, { discoveryTime: -Infinity });
+    const usedUrls = await Promise.all(dispatchers.map((dispatcher) => dispatcher.dispatchCall(call)));
+    await sleep(0);
+    return usedUrls;
+  };
+  const initialUrls = await listUsedUrls();
+  assert.equal(new Set(initialUrls).size, 6);
+  for (const url of urls) {
+    stoppedUrl = slowUrl = url;
+    const usedUrls = await listUsedUrls();
+    assert.ok(new Set(usedUrls.filter((_, index) => initialUrls[index] === url)).size > 1);
+    stoppedUrl = "";
+    assert.ok(!(await listUsedUrls()).includes(url));
+    slowUrl = "";
+    await listUsedUrls();
+    assert.deepEqual(await listUsedUrls(), initialUrls);
+  }
+});
+
+void test("after slow replies, a call still finds the only live URL within its timeout", async (context) => {
+  const urls = Array.from({ length: 8 }, (_, index) => `https://127.0.0.${index + 1}`);
+  const prototype = Dispatcher.prototype as unknown as { createTransport: (url: string) => unknown };
+  context.mock.method(prototype, "createTransport", (url: string) => ({ url }));
+  context.mock.method(Math, "random", () => 0);
+  const startProbes = context.mock.method(NodeProber.prototype, "startProbes", () => -Infinity);
+  context.mock.method(NodeProber.prototype, "isLive", (url: string) => url === urls[7] && startProbes.mock.callCount() > 0);
+  const dispatcher = new Dispatcher({ ...config, sites: { north: urls.slice(0, 4), south: urls.slice(4) } });
+  context.after(() => dispatcher.close());
+  Object.assign(dispatcher, { meanLatencyMs: 1000 });
+  const send: Call<unknown>["send"] = async (transport, { timeoutMs, signal }) => {
+    if ((transport as Transport & { url: string }).url === urls[7]) return;
+    await sleep(timeoutMs, undefined, { signal });
+    throw new ConnectError("", Code.DeadlineExceeded);
+  };
+  await dispatcher.dispatchCall({ send, timeoutMs: 11_000, isReadOnly: true, isIdempotent: true });
 });
 
 void test("a new client finds the only URL that is not silent", async (context) => {
@@ -151,14 +206,6 @@ void test("a new client finds the only URL that is not silent", async (context) 
     const north = south === sites.south ? sites.north : urls.slice(24);
     const dispatcher = new Dispatcher({ ...config, sites: { south, north }, home_site: "south" });
     Object.assign(dispatcher, { retryTokens: 0 });
-    context.after(() => dispatcher.close());
-    await dispatcher.dispatchCall({ send, timeoutMs: 30_000, isReadOnly: true, isIdempotent: true });
-  }
-  // No handshake is pending on a reused connection to a paused node.
-  context.mock.method(HandshakeAgent.prototype, "isConnecting", () => false);
-  for (const retryTokens of [20, 0]) {
-    const dispatcher = new Dispatcher({ ...config, sites, home_site: "south" });
-    Object.assign(dispatcher, { retryTokens });
     context.after(() => dispatcher.close());
     await dispatcher.dispatchCall({ send, timeoutMs: 30_000, isReadOnly: true, isIdempotent: true });
   }
