@@ -187,6 +187,9 @@ void add_read_commands(CLI::App& app) {
   add_range_options(*scan, *request);
   auto max_count = std::make_shared<uint64_t>(UINT64_MAX);
   scan->add_option("--limit", *max_count, "Stop after this many records")->check(CLI::PositiveNumber);
+  scan->add_flag_callback(
+      "--allow-stale-pages", [request] { request->set_allow_stale_pages(true); },
+      "At report priority, go on when the snapshot is over 5 minutes old");
   set_action(*scan, [=, arguments = add_client_options(*scan)] {
     return scan_records(*arguments, *request, *max_count);
   });

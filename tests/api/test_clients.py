@@ -192,6 +192,12 @@ class PythonClientTest(LabTestCase):
         self.client.commit([Put(key, 1) for key in keys])
         self.assertEqual([record.key for record in self.client.scan("south/scan/", page_size=10)], keys)
 
+    def test_scan_consents_to_stale_pages_only_on_request(self) -> None:
+        with mock.patch.object(self.client, "_call_record_method", wraps=self.client._call_record_method) as call:
+            for options in ({}, {"allow_stale_pages": True}):
+                self.assertEqual(list(self.client.scan("south/absent/", **options)), [])
+                self.assertEqual(call.call_args.args[1]["allowStalePages"], bool(options))
+
     def test_get_reply_is_bounded(self) -> None:
         self.client.commit([Put("north/large", "x" * (1 << 20))])
         self.assertEqual(len(self.client.get(["north/large"] * 15)), 15)

@@ -50,7 +50,7 @@ class CommandTest(MaintenanceTestCase):
         self.assertIn("--overwrite", self.run_command("export state/bulk/ --output bulk.csv", exit_code=1))
         self.assertIn("0 written, 12000 unchanged", self.run_command("import bulk.csv"))
         self.assertTrue(self.run_command("export state/bulk/") == exported)
-        self.assertEqual(len(self.run_command("scan state/bulk/ --limit 1500").splitlines()), 1500)
+        self.assertEqual(len(self.run_command("scan state/bulk/ --limit 1500 --allow-stale-pages").splitlines()), 1500)
 
     def test_import_keeps_existing_records(self) -> None:
         self.run_command("put north/kept/b edited")

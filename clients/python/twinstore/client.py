@@ -100,13 +100,21 @@ class Client:
         return None if response["outcome"] == "OUTCOME_NOT_FOUND" else decode_commit_result(response)
 
     def scan(
-        self, prefix: str = "", *, start_key: str = "", end_key: str = "", page_size: int = 1000
+        self,
+        prefix: str = "",
+        *,
+        start_key: str = "",
+        end_key: str = "",
+        page_size: int = 1000,
+        allow_stale_pages: bool = False,
     ) -> Generator[Record, None, None]:
         """Yields the records of one snapshot in key order, and fetches pages as needed.
 
-        Closing or dropping the generator early releases the snapshot.
+        Closing or dropping the generator early releases the snapshot. At report priority, a page over 5 minutes old
+        raises "failed_precondition" without `allow_stale_pages`.
         """
         request: JsonObject = {"prefix": prefix, "startKey": start_key, "endKey": end_key, "limit": page_size}
+        request["allowStalePages"] = allow_stale_pages
         try:
             while True:
                 process_id = os.getpid()

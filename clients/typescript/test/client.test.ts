@@ -593,7 +593,7 @@ void test("a scan reads every page in key order", async () => {
   const keys = Array.from({ length: 25 }, (_, index) => `north/typescript/scan/${100 + index}`);
   await Promise.all(keys.map((key) => client.commit(makeAddRequest(key, key))));
   const scanned = [];
-  for await (const record of client.scan({ prefix: "north/typescript/scan/", limit: 10 })) scanned.push(record.key);
+  for await (const record of client.scan({ prefix: "north/typescript/scan/", limit: 10, allowStalePages: true })) scanned.push(record.key);
   assert.deepEqual(scanned, keys);
 });
 
