@@ -13,7 +13,17 @@ const POLL_INTERVAL_MS = 1000;
 // As many as the cluster retains.
 const MAX_EVENT_COUNT = 2000;
 
-class AuthenticationError extends Error {}
+/** An error reply of the node, as opposed to no reply. */
+class ReplyError extends Error {
+  /**
+   * @param {number} httpStatus
+   * @param {string} message
+   */
+  constructor(httpStatus, message) {
+    super(message);
+    this.httpStatus = httpStatus;
+  }
+}
 
 /** What the page knows under one token. */
 class Session {
@@ -22,7 +32,10 @@ class Session {
   /** @type {Message[]} */
   knownNodes = [];
   load = new LoadWindow();
-  history = { events: /** @type {Message[]} */ ([]), isCurrent: false };
+  /** @type {import("./events.js").History} */
+  history = { events: [] };
+  /** Whether the last poll got no reply. */
+  isNodeSilent = false;
   /** @type {string | undefined} */
   selectedDiskName;
 
@@ -44,14 +57,15 @@ class Session {
       signal: AbortSignal.timeout(4000),
     });
     const body = await response.json();
-    if (!response.ok) throw new (response.status === 401 ? AuthenticationError : Error)(body.message);
+    if (!response.ok) throw new ReplyError(response.status, body.message);
     return body;
   }
 
   async fetchEvents() {
     const { events } = this.history;
     const reply = await this.callMethod("AdminService/ListEvents", { afterRevision: events.at(-1)?.mapRevision });
-    this.history = { events: [...events, ...reply.events].slice(-MAX_EVENT_COUNT), isCurrent: !reply.isMapUnconfirmed };
+    const caveat = reply.isMapUnconfirmed ? "No quorum of controllers answers, so the latest events may be missing." : undefined;
+    this.history = { events: [...events, ...reply.events].slice(-MAX_EVENT_COUNT), caveat };
   }
 
   async refresh() {
@@ -60,9 +74,10 @@ class Session {
       this.callMethod("MonitorService/GetStatistics", {}).then((reply) => this.load.addSample(reply)),
       this.fetchEvents(),
     ]);
-    if (statistics.status === "rejected") this.load.clear();
-    if (events.status === "rejected") this.history.isCurrent = false;
+    if (statistics.status === "rejected") this.load.recordError(statistics.reason);
+    if (events.status === "rejected") this.history.caveat = `The latest events could not be read: ${events.reason.message}`;
     this.status = undefined;
+    this.isNodeSilent = status.status === "rejected" && !(status.reason instanceof ReplyError);
     if (status.status === "rejected") throw status.reason;
     this.status = status.value;
     if (status.value.nodes.length > 0) this.knownNodes = status.value.nodes;
@@ -79,13 +94,13 @@ function renderPanels({ status, load, history, selectedDiskName }) {
     service: renderService(status.counters),
     readiness: renderReadiness(status, load),
     rebuild: renderRebuild(status, load),
-    findings: renderFindings(status.findings),
+    findings: renderFindings(status.findings, load),
     incidents: renderIncidents(history),
     sites: renderSites(status, load, selectedDiskName),
     requests: renderRequests(status, load),
     copies: renderCopies(status),
     nodes: renderNodes(status.nodes),
-    events: renderEvents(history.events),
+    events: renderEvents(history),
   };
 }
 
@@ -94,7 +109,7 @@ function updatePage() {
   /** @type {Record<string, import("./dom.js").Child[] | undefined>} */
   const panels = session ? renderPanels(session) : {};
   for (const panel of document.querySelectorAll("main > [id], .columns > [id]")) updateChildren(panel, panels[panel.id] ?? []);
-  const otherNodes = status ? [] : (session?.knownNodes ?? []);
+  const otherNodes = session?.isNodeSilent ? session.knownNodes : [];
   updateChildren(findElement("#other-nodes"), otherNodes.length > 0 ? renderOtherNodes(otherNodes) : []);
   updateChildren(findElement("#health"), [createBadge(status?.health)]);
   findElement("main").hidden = !status;
@@ -123,7 +138,7 @@ async function runSession(token) {
   while (session === current) {
     const error = await current.refresh().catch((/** @type {Error} */ reason) => reason);
     if (session !== current) return;
-    if (error instanceof AuthenticationError) return signOut(`Sign-in failed: ${error.message}`);
+    if (error instanceof ReplyError && error.httpStatus === 401) return signOut(`Sign-in failed: ${error.message}`);
     findElement("#connection").textContent = error ? `No current data: ${error.message}` : `Updated ${formatTime(Date.now())}`;
     updatePage();
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));

@@ -7,18 +7,26 @@ import { formatNumber } from "./format.js";
 
 // Rates and percentiles cover this many samples.
 const SAMPLE_COUNT = 6;
+// Counters are slow if their median is this many times their best, and over this many milliseconds.
+const SLOW_FACTOR = 4;
+const MIN_SLOW_MS = 100;
 const PRIORITIES = ["counter", "batch", "report"];
 
 export class LoadWindow {
   /** @type {{statistics: Message, time: number}[]} */
   #samples = [];
+  /** @type {Error | undefined} Of the last poll. */
+  error;
 
   /** @param {Message} statistics */
   addSample(statistics) {
+    this.error = undefined;
     if (this.#samples.push({ statistics, time: performance.now() }) > SAMPLE_COUNT) this.#samples.shift();
   }
 
-  clear() {
+  /** @param {Error} error */
+  recordError(error) {
+    this.error = error;
     this.#samples = [];
   }
 
@@ -52,16 +60,54 @@ export class LoadWindow {
 const computeSum = (values) => values.reduce((sum, value) => sum + value, 0);
 
 /**
+ * The index of the bucket that holds the percentile; undefined without requests.
+ * @param {number[]} counts By latency bucket.
+ * @param {number} fraction
+ */
+function findPercentileBucket(counts, fraction) {
+  const total = computeSum(counts);
+  let sum = 0;
+  return total === 0 ? undefined : counts.findIndex((count) => (sum += count) >= fraction * total);
+}
+
+/**
  * @param {number[]} counts By latency bucket.
  * @param {number[]} boundsMs
  * @param {number} fraction
  */
 function formatPercentile(counts, boundsMs, fraction) {
-  const total = computeSum(counts);
-  if (total === 0) return "–";
-  let sum = 0;
-  const index = counts.findIndex((count) => (sum += count) >= fraction * total);
+  const index = findPercentileBucket(counts, fraction);
+  if (index === undefined) return "–";
   return index < boundsMs.length ? `≤ ${boundsMs[index]}` : `> ${boundsMs.at(-1)}`;
+}
+
+/**
+ * The present requests and those of the nodes' best periods, by latency bucket.
+ * @param {LoadWindow} load
+ * @param {number} index Into PRIORITIES.
+ */
+function countLatencies(load, index) {
+  const { nodes, latencyBoundsMs } = load.latest;
+  const buckets = [...Array(latencyBoundsMs.length + 1).keys()];
+  return {
+    counts: buckets.map((bucket) => load.computeRate((node) => node.priorities[index].latencyCounts[bucket]) ?? 0),
+    baseline: buckets.map((bucket) =>
+      computeSum(nodes.map((/** @type {Message} */ node) => Number(node.priorities[index].baselineLatencyCounts[bucket] ?? 0))),
+    ),
+  };
+}
+
+/**
+ * A slowdown that fails no request raises no finding, so the page names it. Undefined if there is none.
+ * @param {LoadWindow} load
+ */
+export function describeSlowCounters(load) {
+  const boundsMs = load.latest.latencyBoundsMs;
+  const { counts, baseline } = countLatencies(load, PRIORITIES.indexOf("counter"));
+  const [index, bestIndex] = [counts, baseline].map((histogram) => findPercentileBucket(histogram, 0.5));
+  if (!index || bestIndex === undefined) return undefined;
+  const isSlow = boundsMs[index - 1] >= Math.max(MIN_SLOW_MS, SLOW_FACTOR * boundsMs[bestIndex]);
+  return isSlow ? `Half of the counter requests take over ${boundsMs[index - 1]} ms, against at most ${boundsMs[bestIndex]} ms at best.` : undefined;
 }
 
 /**
@@ -69,16 +115,12 @@ function formatPercentile(counts, boundsMs, fraction) {
  * @param {number} index Into PRIORITIES.
  */
 function describePriority(load, index) {
-  const { nodes, latencyBoundsMs } = load.latest;
+  const { latencyBoundsMs } = load.latest;
   const rates = ["succeededCount", "refusedCount", "failedCount", "clientErrorCount"].map((field) =>
     load.computeRate((node) => node.priorities[index][field]),
   );
   const total = computeSum(rates.map((rate) => rate ?? 0));
-  const buckets = [...Array(latencyBoundsMs.length + 1).keys()];
-  const counts = buckets.map((bucket) => load.computeRate((node) => node.priorities[index].latencyCounts[bucket]) ?? 0);
-  const baseline = buckets.map((bucket) =>
-    computeSum(nodes.map((/** @type {Message} */ node) => Number(node.priorities[index].baselineLatencyCounts[bucket] ?? 0))),
-  );
+  const { counts, baseline } = countLatencies(load, index);
   return {
     "Succeeded/s": formatNumber(rates[0]),
     "Refused/s": formatNumber(rates[1]),
@@ -86,9 +128,9 @@ function describePriority(load, index) {
     "Invalid/s": formatNumber(rates[3]),
     "Error rate": total === 0 ? "–" : `${formatNumber(100 * (1 - (rates[0] ?? 0) / total))}%`,
     "p50 ms": formatPercentile(counts, latencyBoundsMs, 0.5),
-    "p50 when healthy": formatPercentile(baseline, latencyBoundsMs, 0.5),
+    "p50 at best": formatPercentile(baseline, latencyBoundsMs, 0.5),
     "p99 ms": formatPercentile(counts, latencyBoundsMs, 0.99),
-    "p99 when healthy": formatPercentile(baseline, latencyBoundsMs, 0.99),
+    "p99 at best": formatPercentile(baseline, latencyBoundsMs, 0.99),
   };
 }
 
@@ -100,6 +142,7 @@ export function renderRequests(status, load) {
   const columns = PRIORITIES.map((_, index) => Object.entries(describePriority(load, index)));
   const rows = columns[0].map(([label], row) => [label, ...columns.map((column) => column[row][1])]);
   const nodeCount = load.latest.nodes.length;
+  if (load.error) return [createHeading("Requests"), createElement("p", { class: "note" }, `The figures could not be read: ${load.error.message}`)];
   return [
     createHeading("Requests"),
     createTable(["", ...PRIORITIES], rows),

@@ -2,6 +2,7 @@
 
 import { createDetails, createElement, createHeading, createParagraph, createTable } from "./dom.js";
 import { createAction, createBadge, formatBytes, formatDuration, formatNumber, getStateName } from "./format.js";
+import { describeSlowCounters } from "./load.js";
 
 /** @import { Message } from "./format.js" */
 /** @import { LoadWindow } from "./load.js" */
@@ -19,7 +20,7 @@ export const renderService = (counters) => [createElement("p", { class: `headlin
 function describeTakeover(site, projection) {
   const obstacles = site.takeoverObstacles.length > 0 ? site.takeoverObstacles : (projection?.obstacles ?? []);
   if (obstacles.length > 0) return { state: "CRITICAL", text: `cannot take over: ${obstacles.join("; ")}.` };
-  if (!projection) return { state: "UNKNOWN", text: "has the copies and disks. The load is unknown while a node or site is silent." };
+  if (!projection) return { state: "UNKNOWN", text: "has the copies and disks. Whether it could carry the load is not known." };
   const cpu = `${formatNumber(100 * projection.projectedCpuUtilization)}% CPU`;
   if (projection.wouldShedDeferrableWork) return { state: "DEGRADED", text: `would carry the counters, and shed batch work and reports (${cpu}).` };
   return { state: "OK", text: `could carry everything alone (${cpu}).` };
@@ -30,26 +31,37 @@ function describeTakeover(site, projection) {
  * @param {LoadWindow} load
  */
 export function renderReadiness(status, load) {
-  const verdict = status.isFailoverReady === undefined ? "unknown" : status.isFailoverReady ? "ready" : "not ready";
-  const lines = status.sites.map((/** @type {Message} */ site) => {
+  /** @type {{name: string, state: string, text: string}[]} */
+  const takeovers = status.sites.map((/** @type {Message} */ site) => {
     const projection = load.latest.readiness.find((/** @type {Message} */ other) => other.site === site.name);
-    const { state, text } = describeTakeover(site, projection);
-    return createParagraph(createBadge(state, site.name), ` ${text}`);
+    return { name: site.name, ...describeTakeover(site, projection) };
   });
-  return [createHeading(`Failover: ${verdict}`), ...lines];
+  // `isFailoverReady` does not cover the load, so the heading is the worst of the lines below it.
+  const describeVerdict = () => {
+    if (status.isFailoverReady === undefined) return "unknown";
+    if (!status.isFailoverReady || takeovers.some(({ state }) => state === "CRITICAL")) return "not ready";
+    return takeovers.some(({ state }) => state === "UNKNOWN") ? "automatic, capacity unknown" : "ready";
+  };
+  return [createHeading(`Failover: ${describeVerdict()}`), ...takeovers.map(({ name, state, text }) => createParagraph(createBadge(state, name), ` ${text}`))];
 }
+
+/** @param {Message} status */
+const lacksRoom = ({ findings }) => findings.some((/** @type {Message} */ finding) => finding.code === "COPIES_LACK_ROOM");
 
 /**
  * What prevents the repair of degraded volumes, if anything does.
  * @param {Message} status
  * @param {boolean} hasAllCopies
  */
-function describeRepairObstacle({ disks, linkState, findings }, hasAllCopies) {
-  if (getStateName(linkState) === "down") return "it needs the link between the sites";
+function describeRepairObstacle(status, hasAllCopies) {
+  if (getStateName(status.linkState) === "down") return "it needs the link between the sites";
   if (hasAllCopies) return undefined;
-  if (disks.some((/** @type {Message} */ disk) => getStateName(disk.state) !== "up")) return "it needs the missing disks or their replacements";
-  return findings.some((/** @type {Message} */ finding) => finding.code === "COPIES_LACK_ROOM") ? "no disk has room" : undefined;
+  if (status.disks.some((/** @type {Message} */ disk) => getStateName(disk.state) !== "up")) return "it needs the missing disks or their replacements";
+  return lacksRoom(status) ? "no disk has room" : undefined;
 }
+
+/** @param {Message} summary */
+const countCopyingReplicas = (summary) => summary.syncingReplicaCount - summary.logOnlyReplicaCount;
 
 /**
  * @param {Message} status
@@ -62,7 +74,8 @@ function describeRepair(status, hasAllCopies) {
     return `${formatBytes(summary.repair.remainingBytes)} left, ${seconds > 0 ? `about ${formatDuration(seconds)}` : "time not yet known"}`;
   }
   const obstacle = describeRepairObstacle(status, hasAllCopies);
-  if (summary.syncingReplicaCount > 0) return `No estimate: the copies are starting${obstacle ? `, or ${obstacle}` : ""}`;
+  if (countCopyingReplicas(summary) > 0) return `No estimate yet${obstacle ? `; ${obstacle}` : ""}`;
+  if (summary.logOnlyReplicaCount > 0 && !lacksRoom(status)) return "Waiting up to ten minutes for the missing disks to return";
   if (summary.degradedCount + summary.criticalCount > 0) return `None is running${obstacle ? `: ${obstacle}` : ""}`;
   if (commitLogSummary.degradedCount + commitLogSummary.criticalCount > 0) return "Only commit logs lack copies";
   return summary.unknownCount + commitLogSummary.unknownCount > 0 ? "Unknown" : "None is needed";
@@ -80,12 +93,13 @@ export function renderRebuild(status, load) {
   const max = (summary.volumeCount - summary.unknownCount) * summary.targetCopies;
   const value = counts.reduce((sum, count, copies) => sum + count * Math.min(copies, summary.targetCopies), 0);
   const limits = new Set(load.latest.nodes.flatMap((/** @type {Message} */ node) => node.resyncLimit || []));
+  const copyingCount = countCopyingReplicas(summary);
   const facts = [
     max > 0 && `${formatNumber(value)} of ${formatNumber(max)} copies are healthy`,
     summary.unknownCount > 0 && `those of ${formatNumber(summary.unknownCount)} volumes are unknown`,
-    summary.syncingReplicaCount > 0 &&
-      `${formatNumber(summary.syncingReplicaCount)} syncing at ${formatBytes(load.computeRate((node) => node.resyncFetchedBytes))}/s`,
-    summary.syncingReplicaCount > 0 && limits.size > 0 && `limited by ${[...limits].join(", ")}`,
+    copyingCount > 0 && `${formatNumber(copyingCount)} syncing at ${formatBytes(load.computeRate((node) => node.resyncFetchedBytes))}/s`,
+    copyingCount > 0 && limits.size > 0 && `limited by ${[...limits].join(", ")}`,
+    summary.logOnlyReplicaCount > 0 && `${formatNumber(summary.logOnlyReplicaCount)} replacements take only new writes`,
   ];
   return [
     createHeading("Repair"),
@@ -95,8 +109,11 @@ export function renderRebuild(status, load) {
   ];
 }
 
-/** @param {Message[]} findings */
-export function renderFindings(findings) {
+/**
+ * @param {Message[]} findings
+ * @param {LoadWindow} load
+ */
+export function renderFindings(findings, load) {
   const items = findings.map(({ code, health, message, action, names }) =>
     createElement(
       "li",
@@ -106,7 +123,12 @@ export function renderFindings(findings) {
       createAction(action),
     ),
   );
-  return [createHeading("What to do"), items.length > 0 ? createElement("ul", {}, ...items) : createParagraph("Nothing needs attention.")];
+  const slowdown = describeSlowCounters(load);
+  if (slowdown) {
+    const action = createAction("Check the link's round trip, the disks' sync latency in `twinstore disk list`, and the load.");
+    items.push(createElement("li", { class: "degraded", "data-key": "slow-counters" }, createParagraph(slowdown), action));
+  }
+  return [createHeading("What to do"), items.length > 0 ? createElement("ul", {}, ...items) : createParagraph("The cluster reports no problem.")];
 }
 
 /** @param {Message} summary */

@@ -8,14 +8,16 @@ groups:
       # outage, so the rules ignore their findings.
       - record: instance:map_confirmed:isolated
         expr: twinstore_map_confirmed == 0 and on (job) twinstore_map_confirmed == 1
+      - record: code:finding:max
+        expr: |
+          max by (job, code) ((twinstore_finding or twinstore_partial_view_finding)
+            unless on (job, instance) instance:map_confirmed:isolated)
       - alert: TwinstoreCritical
-        expr: max by (job, code) (twinstore_finding unless on (job, instance) instance:map_confirmed:isolated) == 3
+        expr: code:finding:max == 3
         labels: { severity: critical }
         annotations: { summary: "Data or service is at risk: {{ $labels.code }}" }
       - alert: TwinstoreSiteDown
-        expr: |
-          max by (job, code) (twinstore_finding{code=~"SITE_DOWN|SITE_IMPAIRED"}
-            unless on (job, instance) instance:map_confirmed:isolated)
+        expr: code:finding:max{code=~"SITE_DOWN|SITE_IMPAIRED"}
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "One site serves for both: {{ $labels.code }}" }
@@ -25,14 +27,12 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "No node has current evidence of redundancy" }
       - alert: TwinstoreDegraded
-        expr: max by (job, code) (twinstore_finding unless on (job, instance) instance:map_confirmed:isolated) == 2
+        expr: code:finding:max == 2
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "Redundancy is reduced: {{ $labels.code }}" }
       - alert: TwinstoreNotice
-        expr: |
-          max by (job, code) (twinstore_finding{code!~"SITE_DOWN|SITE_IMPAIRED"}
-            unless on (job, instance) instance:map_confirmed:isolated) == 1
+        expr: code:finding:max{code!~"SITE_DOWN|SITE_IMPAIRED"} == 1
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "Hardware or capacity needs attention: {{ $labels.code }}" }

@@ -103,11 +103,7 @@ void AdmissionController::Ticket::record_reply(const Error* error) {
   const auto self = controller_.lock();
   if (!self) return;
   ClassCounts& counts = (*self)->get_class(priority_).counts;
-  const bool has_short_timeout = deadline_ - arrival_time_ < kMinLongTimeout;
-  if (error == nullptr) {
-    if (is_commit_ && !has_short_timeout) ++counts.long_timeout_commit_count;
-    return static_cast<void>(++counts.succeeded_count);
-  }
+  if (error == nullptr) return static_cast<void>(++counts.succeeded_count);
   switch (error->code) {
     case ErrorCode::kResourceExhausted:
       ++counts.refused_count;
@@ -118,7 +114,10 @@ void AdmissionController::Ticket::record_reply(const Error* error) {
     case ErrorCode::kInternal:
     case ErrorCode::kUnknown:
       ++counts.failed_count;
-      if (has_short_timeout) ++counts.short_timeout_failed_count;
+      if (deadline_ - arrival_time_ < kMinCounterTimeout) {
+        ++counts.short_timeout_failed_count;
+        counts.short_timeout_office = office_;
+      }
       break;
     default:
       ++counts.client_error_count;

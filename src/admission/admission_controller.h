@@ -80,7 +80,7 @@ class AdmissionController {
     uint64_t client_error_count = 0;
     // See wire::ServiceReport.
     uint64_t short_timeout_failed_count = 0;
-    uint64_t long_timeout_commit_count = 0;
+    std::string short_timeout_office;
     size_t active_count = 0;
     LatencyCounts latencies;
     // In cost units, decaying over a few seconds.

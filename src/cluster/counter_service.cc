@@ -67,9 +67,7 @@ v1::ServiceState assess_commit_logs(const VolumeServiceAssessor& assessor, v1::G
   return counts[v1::SERVICE_STATE_UNKNOWN] > 0 ? v1::SERVICE_STATE_UNKNOWN : v1::SERVICE_STATE_PARTIAL;
 }
 
-// `short_timeout_failed_count` is part of `counters.failed_count()`.
-void set_state(const v1::GetStatusResponse& status, uint64_t short_timeout_failed_count,
-               v1::CounterService& counters) {
+void set_state(const v1::GetStatusResponse& status, v1::CounterService& counters) {
   const int volume_count = status.volumes_size();
   std::vector<std::string> problems;
   if (counters.stopped_volume_count() > 0)
@@ -87,9 +85,6 @@ void set_state(const v1::GetStatusResponse& status, uint64_t short_timeout_faile
     problems.push_back(fmt::format("in the last {} s, {} requests succeeded, {} were refused and {} failed",
                                    kCounterWindow / 1s, counters.succeeded_count(), counters.refused_count(),
                                    counters.failed_count()));
-    if (short_timeout_failed_count > 0)
-      problems.back() += fmt::format(" ({} with a timeout of under {} ms)", short_timeout_failed_count,
-                                     kMinLongTimeout / 1ms);
   }
   const char* verdict = "Counters are being served";
   if (volume_count > 0 && std::cmp_equal(counters.stopped_volume_count(), volume_count)) {
@@ -108,6 +103,9 @@ void set_state(const v1::GetStatusResponse& status, uint64_t short_timeout_faile
                                    counters.unknown_volume_count(), volume_count));
   if (const uint32_t count = status.commit_log_summary().unavailable_count(); count > 0)
     problems.push_back(fmt::format("{} of {} commit logs do not serve", count, status.commit_logs_size()));
+  if (counters.short_timeout_failed_count() > 0)
+    problems.push_back(fmt::format("{} requests failed with a timeout under the minimum of {} ms",
+                                   counters.short_timeout_failed_count(), kMinCounterTimeout / 1ms));
   std::string message = verdict;
   // The nodes beyond a partition may have a quorum and a later map.
   if (status.is_map_unconfirmed() && counters.reporting_node_count() > 0 &&
@@ -138,20 +136,14 @@ void add_counter_service(const ClusterMap& map, const StatusEvidence& evidence,
   status.mutable_summary()->set_unavailable_count(counters.read_only_volume_count() +
                                                   counters.stopped_volume_count());
   counters.set_reporting_node_count(evidence.node_reports.size());
-  uint64_t short_timeout_failed_count = 0;
-  uint64_t long_timeout_commit_count = 0;
   for (const auto& [node, report] : evidence.node_reports) {
-    short_timeout_failed_count += report->service().short_timeout_failed_count();
-    long_timeout_commit_count += report->service().long_timeout_commit_count();
+    counters.set_short_timeout_failed_count(counters.short_timeout_failed_count() +
+                                            report->service().short_timeout_failed_count());
     counters.set_succeeded_count(counters.succeeded_count() + report->service().succeeded_count());
     counters.set_refused_count(counters.refused_count() + report->service().refused_count());
     counters.set_failed_count(counters.failed_count() + report->service().failed_count());
   }
-  // Requests with a long timeout measure the cluster. Without them, the other requests are the only
-  // evidence.
-  if (long_timeout_commit_count > 0)
-    counters.set_failed_count(counters.failed_count() - std::exchange(short_timeout_failed_count, 0));
-  set_state(status, short_timeout_failed_count, counters);
+  set_state(status, counters);
 }
 
 bool are_counters_failing(const v1::CounterService& counters) {

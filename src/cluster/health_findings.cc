@@ -138,6 +138,16 @@ void add_service_findings(const ClusterMap& map, const StatusEvidence& evidence,
                    "Volumes that take over a quarter of a disk, and will refuse data at half",
                    kLargeVolumeAction, list_volumes_of_size(wire::VOLUME_SIZE_LARGE));
 
+  std::set<std::string> offices;
+  for (const auto& [node, report] : evidence.node_reports) {
+    if (report->service().short_timeout_failed_count() > 0)
+      offices.insert(report->service().short_timeout_office());
+  }
+  add_name_finding(
+      status, "CLIENT_TIMEOUTS_TOO_SHORT", v1::HEALTH_OK,
+      fmt::format("Offices whose counter requests fail with a timeout under {} ms", kMinCounterTimeout / 1ms),
+      "Give their clients a timeout of at least 500 ms.", {offices.begin(), offices.end()});
+
   const v1::CounterService& counters = status.counters();
   if (counters.refused_count() == 0 && !are_counters_failing(counters)) return;
   // A few requests of a nearly idle cluster are no outage.
@@ -149,9 +159,8 @@ void add_service_findings(const ClusterMap& map, const StatusEvidence& evidence,
       status, "COUNTERS_REFUSED", is_critical ? v1::HEALTH_CRITICAL : v1::HEALTH_DEGRADED,
       fmt::format("Of {} counter requests in the last {} s, {} were refused and {} failed", total_count,
                   kCounterWindow / 1s, counters.refused_count(), counters.failed_count()),
-      "If no other finding names a cause, the cluster is overloaded, a record is contended, or a client's "
-      "timeout is below the commit latency: return drained sites and nodes to service, and look for a client "
-      "that retries without backoff or has a short timeout.");
+      "If no other finding names a cause, the cluster is overloaded or a record is contended: return drained "
+      "sites and nodes to service, and look for a client that retries without backoff.");
 }
 
 const char* get_unknown_copies_action(const v1::GetStatusResponse& status) {

@@ -255,6 +255,7 @@ class StatusBuilder {
         ++site_copy_counts[map_.get_disk_site(member.disk())];
       }
       summary.set_syncing_replica_count(summary.syncing_replica_count() + (member.is_in_sync() ? 0 : 1));
+      summary.set_log_only_replica_count(summary.log_only_replica_count() + (member.is_log_only() ? 1 : 0));
       v1::ReplicaStatus& replica = add_replica(status, member.disk(), state);
       replica.set_is_log_only(member.is_log_only());
       if (state == v1::REPLICA_STATE_SYNCING) add_replica_repair(member.disk(), replica, status, summary);
@@ -503,6 +504,7 @@ v1::ListEventsResponse list_events(const ClusterMap& map, bool is_map_unconfirme
     listed.set_code(event.code());
     listed.set_message(event.message());
     listed.set_token_name(event.token_name());
+    listed.set_earliest_start_micros(event.earliest_start_micros());
   }
   if (request.limit() != 0 && request.limit() < static_cast<uint32_t>(response.events_size())) {
     response.mutable_events()->DeleteSubrange(0, response.events_size() - static_cast<int>(request.limit()));

@@ -92,8 +92,8 @@ const wire::ClusterSettings& Controller::get_settings() const {
 void Controller::tick() {
   writer_.tick();
   refuse_expired_admin_calls();
-  incidents_.observe_leadership(is_active(), peers_.find_active_controller(runtime_.now()) != 0,
-                                get_map().get_revision(), runtime_.now());
+  incidents_.observe_leadership(is_active(), peers_.find_active_controller(runtime_.now()) != 0, get_map(),
+                                runtime_.now());
   decide();
   if (runtime_.now() >= next_report_time_) send_controller_report();
   transfer_leadership_if_due();
@@ -345,6 +345,7 @@ void Controller::log_evictions(const wire::MapUpdate& update, Time now) const {
 }
 
 void Controller::commit(wire::MapUpdate update, Completion<> done, bool should_resolve) {
+  incidents_.add_time_evidence(get_map(), runtime_.get_wall_micros(), update);
   writer_.commit(
       std::move(update),
       [this, base = get_map().get_revision(), done = std::move(done)](Result<> result) {
@@ -429,41 +430,56 @@ void Controller::handle_admin_call(PeerId sender, wire::AdminCall& call) {
   admin_calls_.push_back({sender, std::move(call), runtime_.now() + kAdminCallTimeout});
 }
 
-void Controller::queue_read(PeerId sender, wire::AdminCall call) {
+void Controller::queue_read(PeerId sender, wire::AdminCall call, bool is_map_refreshed) {
   if (read_calls_.size() >= kMaxReadCallCount) {
     return send_admin_reply(
         sender, call,
         make_error(ErrorCode::kResourceExhausted, "{} administrative reads are waiting", read_calls_.size()));
   }
-  read_calls_.push_back({sender, std::move(call), runtime_.now() + kReadCallTimeout});
+  read_calls_.push_back({sender, std::move(call), runtime_.now() + kReadCallTimeout, is_map_refreshed});
   // With more calls, a timer is already set.
   if (read_calls_.size() == 1) serve_reads();
 }
 
-Result<std::string> Controller::make_read_response(const wire::AdminCall& call) const {
+Controller::ReadResponse Controller::make_read_response(const wire::AdminCall& call) const {
   if (call.method() == "GetStatus") {
-    const auto serve = [&](const auto& request) { return get_status(request).SerializeAsString(); };
-    return parse_admin_request<v1::GetStatusRequest>(call).map(serve);
+    const auto request = parse_admin_request<v1::GetStatusRequest>(call);
+    if (!request) return {tl::unexpected(request.error())};
+    const v1::GetStatusResponse status = get_status(*request);
+    return {status.SerializeAsString(),
+            !status.is_map_unconfirmed() && status.summary().unavailable_count() > 0};
   }
   if (call.method() == "ListEvents") {
     const auto serve = [&](const auto& request) {
       return list_events(get_map(), is_map_unconfirmed(), request).SerializeAsString();
     };
-    return parse_admin_request<v1::ListEventsRequest>(call).map(serve);
+    return {parse_admin_request<v1::ListEventsRequest>(call).map(serve)};
   }
-  return list_tokens(get_map()).SerializeAsString();
+  return {list_tokens(get_map()).SerializeAsString()};
+}
+
+void Controller::answer_read(const PendingAdminCall& pending, const ReadResponse& response) {
+  if (!response.reports_outage || pending.is_map_refreshed)
+    return send_admin_reply(pending.sender, pending.call, response.bytes);
+  // An isolated controller sees the same outage, and leads until its etcd member steps down. Only a quorum
+  // that answers after the outage was seen rules that out. A failed load marks the next response as
+  // unconfirmed.
+  TWINSTORE_PROBE("controller.confirm_outage");
+  writer_.refresh_map([this, pending](const Result<>&) {
+    runtime_.post(lifetime_.bind([this, pending] { queue_read(pending.sender, pending.call, true); }));
+  });
 }
 
 void Controller::serve_reads() {
   const Time start_time = runtime_.now();
   if (start_time >= next_read_time_) {
     const wire::AdminCall first = read_calls_.front().call;
-    const Result<std::string> response = make_read_response(first);
+    const ReadResponse response = make_read_response(first);
     const Time end_time = runtime_.now() + kReadSliceDuration;
     for (PendingAdminCall& pending : std::exchange(read_calls_, {})) {
       if (pending.call.method() == first.method() && pending.call.request() == first.request() &&
           runtime_.now() < end_time) {
-        send_admin_reply(pending.sender, pending.call, response);
+        answer_read(pending, response);
       } else if (start_time >= pending.deadline) {
         send_admin_reply(pending.sender, pending.call,
                          make_error(ErrorCode::kResourceExhausted,

@@ -48,6 +48,13 @@ class Controller : public PeerHandler {
     PeerId sender = 0;
     wire::AdminCall call;
     Time deadline{};
+    // Of a read: the store has been asked for the latest map since the call arrived.
+    bool is_map_refreshed = false;
+  };
+  struct ReadResponse {
+    Result<std::string> bytes;
+    // It states, as a confirmed fact, that volumes are not served.
+    bool reports_outage = false;
   };
 
   using DiskConditions = std::vector<std::pair<DiskCondition, Incarnation>>;
@@ -86,8 +93,9 @@ class Controller : public PeerHandler {
   [[nodiscard]] bool is_map_unconfirmed() const;
 
   void handle_admin_call(PeerId sender, wire::AdminCall& call);
-  void queue_read(PeerId sender, wire::AdminCall call);
-  [[nodiscard]] Result<std::string> make_read_response(const wire::AdminCall& call) const;
+  void queue_read(PeerId sender, wire::AdminCall call, bool is_map_refreshed = false);
+  [[nodiscard]] ReadResponse make_read_response(const wire::AdminCall& call) const;
+  void answer_read(const PendingAdminCall& pending, const ReadResponse& response);
   // Answers the oldest read and those equal to it, then pauses in proportion to the time that this took.
   void serve_reads();
   void refuse_expired_admin_calls();

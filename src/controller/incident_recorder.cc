@@ -71,17 +71,62 @@ wire::ServiceReport::FailurePeriod sum_failures(const ReportTable& reports, uint
   return total;
 }
 
+uint64_t find_last_activity_micros(const ClusterMap& map) {
+  uint64_t micros = map.get_events().empty() ? 0 : map.get_events().back().wall_micros();
+  for (const auto& [id, disk] : map.get_disks()) micros = std::max(micros, disk.last_up_micros());
+  return micros;
+}
+
+// When the map last saw most disks of `site` up. The first disks to return do not end a site's outage.
+uint64_t find_site_up_micros(const ClusterMap& map, SiteId site) {
+  std::vector<uint64_t> times;
+  for (const auto& [id, disk] : map.get_disks()) {
+    if (map.get_disk_site(id) == site) times.push_back(disk.last_up_micros());
+  }
+  std::ranges::sort(times);
+  return times.empty() ? 0 : times[(times.size() - 1) / 2];
+}
+
+// Records that `site` was silent after `start_micros`, if most nodes of the other site say so.
+void add_site_silence(const ClusterMap& map, const ReportTable& reports, SiteId site, uint64_t start_micros,
+                      wire::MapUpdate& update) {
+  // The nodes that saw the silence, minus the others.
+  int margin = 0;
+  // The period on which they agree.
+  uint64_t silence_start_micros = 0;
+  uint64_t silence_end_micros = UINT64_MAX;
+  for (const auto& [id, node] : map.get_nodes()) {
+    if (node.site() == site) continue;
+    const auto record = reports.get_records().find(id);
+    if (record == reports.get_records().end() ||
+        record->second.report.service().site_silence_end_micros() <= start_micros) {
+      --margin;
+      continue;
+    }
+    ++margin;
+    const wire::ServiceReport& service = record->second.report.service();
+    silence_start_micros = std::max(silence_start_micros, service.site_silence_start_micros());
+    silence_end_micros = std::min(silence_end_micros, service.site_silence_end_micros());
+  }
+  if (margin <= 0 || silence_end_micros < silence_start_micros + kMinIncidentDuration / 1us) return;
+  add_event(
+      update, "SITE_UNREACHABLE",
+      fmt::format("Site {} was down or cut off from site {} at least {}", get_site_name(map, site),
+                  get_site_name(map, 1 - site), format_period(silence_start_micros, silence_end_micros)));
+}
+
 }  // namespace
 
-void IncidentRecorder::observe_leadership(bool is_active, bool is_peer_active, Revision map_revision,
+void IncidentRecorder::observe_leadership(bool is_active, bool is_peer_active, const ClusterMap& map,
                                           Time now) {
   if (!is_active) {
     change_times_.clear();
     if (is_peer_active) outage_.reset();
-  } else if (leader_time_ ? now - *leader_time_ >= kMinIncidentDuration : map_revision > 0) {
-    outage_ = Outage{.start_time = outage_ ? outage_->start_time : leader_time_,
-                     .end_time = now,
-                     .last_revision = outage_ ? outage_->last_revision : map_revision};
+  } else if (leader_time_ ? now - *leader_time_ >= kMinIncidentDuration : map.get_revision() > 0) {
+    outage_ = Outage{
+        .start_time = outage_ ? outage_->start_time : leader_time_,
+        .end_time = now,
+        .last_activity_micros = outage_ ? outage_->last_activity_micros : find_last_activity_micros(map)};
   }
   if (is_active || is_peer_active) leader_time_ = now;
 }
@@ -96,20 +141,20 @@ void IncidentRecorder::add_outage_events(const ClusterMap& map, const ReportTabl
   outage_->revision = map.get_revision() + 1;
   const auto get_wall_micros = [&](Time time) { return wall_micros - (now - time) / 1us; };
   // A lower bound if the start is unknown.
-  uint64_t start_micros = 0;
+  uint64_t start_micros = outage_->last_activity_micros;
   if (const std::optional<Time> start_time = outage_->start_time) {
     start_micros = get_wall_micros(*start_time);
     add_event(update, kOutageCode,
               fmt::format("The controllers had no quorum {}, and have one again",
                           format_period(start_micros, get_wall_micros(outage_->end_time))));
   } else {
-    for (const wire::Event& event : map.get_events()) {
-      if (event.revision() <= outage_->last_revision) start_micros = event.wall_micros();
-    }
-    add_event(update, kOutageCode,
-              "The controllers lost their quorum, and have one again. The active one has restarted, so it is "
-              "unknown when the outage began, and whether counters were served during it");
+    add_event(
+        update, kOutageCode,
+        fmt::format("The controllers lost their quorum, and have one again. The active one has restarted, "
+                    "so the outage's start is unknown. Nothing is recorded {}",
+                    format_period(start_micros, get_wall_micros(outage_->end_time))));
   }
+  for (const SiteId site : {0, 1}) add_site_silence(map, reports, site, start_micros, update);
   if (const auto failures = sum_failures(reports, start_micros); failures.request_count() > 0) {
     add_event(update, "COUNTERS_FAILED",
               fmt::format("At least {} counter requests were refused or failed {}", failures.request_count(),
@@ -121,6 +166,9 @@ void IncidentRecorder::add_events(const ClusterMap& map, const v1::GetStatusResp
                                   const ReportTable& reports, Time now, uint64_t wall_micros,
                                   wire::MapUpdate& update) {
   next_sample_time_ = now + kSampleInterval;
+  for (int site = 0; site < status.sites_size(); ++site) {
+    if (status.sites(site).state() == v1::COMPONENT_STATE_UP) site_up_micros_.at(site) = wall_micros;
+  }
   add_outage_events(map, reports, now, wall_micros, update);
   for (const IncidentKind& kind : kIncidentKinds) {
     const std::optional<std::string> message = describe_incident(status, kind.code);
@@ -138,6 +186,20 @@ void IncidentRecorder::add_events(const ClusterMap& map, const v1::GetStatusResp
     add_event(update, is_present ? kind.code : kind.end_code,
               message ? *message : fmt::format("{} for {} s", kind.end_message, duration / 1s));
     change_times_.erase(kind.code);
+  }
+}
+
+void IncidentRecorder::add_time_evidence(const ClusterMap& map, uint64_t wall_micros,
+                                         wire::MapUpdate& update) const {
+  for (wire::DiskInfo& disk : *update.mutable_disks()) {
+    if (disk.state() == wire::DISK_STATE_UP) disk.set_last_up_micros(wall_micros);
+  }
+  const SiteId winner = (update.has_settings() ? update.settings() : map.get_settings()).winner_site();
+  for (wire::Event& event : *update.mutable_events()) {
+    // An event from a map outline has its revision, and keeps its times.
+    if (event.revision() != 0 || (event.code() != "WINNER_SET" && event.code() != kWinnerDownCode)) continue;
+    const SiteId site = event.code() == kWinnerDownCode ? winner : 1 - winner;
+    event.set_earliest_start_micros(std::max(site_up_micros_.at(site), find_site_up_micros(map, site)));
   }
 }
 

@@ -31,8 +31,7 @@ bool MapWriter::is_voting() const {
 }
 
 bool MapWriter::is_map_confirmed() const {
-  const std::optional<Time> latest_time = std::max(load_time_, confirmation_time_);
-  return is_voting() && latest_time && runtime_.now() - *latest_time < kMaxStatusMapAge;
+  return is_voting() && answer_time_ && runtime_.now() - *answer_time_ < kMaxStatusMapAge;
 }
 
 void MapWriter::tick() {
@@ -100,6 +99,7 @@ void MapWriter::load() {
 bool MapWriter::handle_load(Revision known, bool was_leader, Result<std::vector<wire::MapUpdate>> updates) {
   is_loading_ = false;
   load_time_.reset();
+  answer_time_.reset();
   if (!updates) {
     if (!store_.is_leader()) next_load_time_ = std::min(next_load_time_, runtime_.now() + kLoadInterval / 4);
     return false;
@@ -111,7 +111,7 @@ bool MapWriter::handle_load(Revision known, bool was_leader, Result<std::vector<
     next_load_time_ += kConfirmationTimeout;
     return false;
   }
-  load_time_ = runtime_.now();
+  answer_time_ = load_time_ = runtime_.now();
   const ClusterMap& map = follower_.get_map();
   is_store_behind_ =
       (known > 0 && updates->empty()) || std::ranges::any_of(*updates, [&](const wire::MapUpdate& update) {
@@ -168,7 +168,7 @@ void MapWriter::commit(wire::MapUpdate update, Completion<> done, bool should_re
       return;
     }
     refusal_count_ = 0;
-    confirmation_time_ = runtime_.now();
+    answer_time_ = confirmation_time_ = runtime_.now();
     follower_.handle_update(0, *committed);
     done({});
     for (const wire::Event& event : committed->events()) {

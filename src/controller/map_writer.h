@@ -20,7 +20,8 @@ class MapWriter {
   [[nodiscard]] bool is_active() const;
   // The latest load succeeded and is recent: the member beside this controller votes in a quorum.
   [[nodiscard]] bool is_voting() const;
-  // A load or a commit has succeeded recently enough for status to count copies from the map.
+  // A load or a commit has succeeded recently enough for status to count copies from the map, and no later
+  // load has failed.
   [[nodiscard]] bool is_map_confirmed() const;
   [[nodiscard]] bool can_commit() const { return is_active() && !is_committing_ && !needs_load_; }
   // The store lacks the follower's revision, or keeps refusing commits although it holds no later one.
@@ -68,6 +69,8 @@ class MapWriter {
   // When the store last answered while this controller led.
   std::optional<Time> confirmation_time_;
   std::optional<Time> load_time_;
+  // Of the latest successful load or commit; empty after a failed load.
+  std::optional<Time> answer_time_;
   bool is_store_behind_ = false;
   int refusal_count_ = 0;
   size_t uncompacted_bytes_ = 0;

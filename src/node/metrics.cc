@@ -161,17 +161,18 @@ void add_local_redundancy(const std::string& node, const v1::GetStatusResponse& 
   }
 }
 
-void add_cluster(const v1::GetStatusResponse& status, MetricSet& metrics) {
-  metrics.add_gauge("health", "0 unknown, 1 ok, 2 degraded, 3 critical.", status.health());
-  // The status is empty if GetStatus failed.
-  metrics.add_gauge("map_confirmed", "1 if a controller quorum confirms this node's cluster metrics.",
-                    status.has_counters() && !status.is_map_unconfirmed() ? 1 : 0);
+void add_findings(const char* name, const char* help, const v1::GetStatusResponse& status,
+                  MetricSet& metrics) {
   std::map<std::string, v1::Health> findings;
   for (const v1::HealthFinding& finding : status.findings()) {
     findings[finding.code()] = std::max(findings[finding.code()], finding.health());
   }
-  for (const auto& [code, health] : findings)
-    metrics.add_gauge("finding", "A health code, valued as twinstore_health.", health, {{"code", code}});
+  for (const auto& [code, health] : findings) metrics.add_gauge(name, help, health, {{"code", code}});
+}
+
+void add_cluster(const v1::GetStatusResponse& status, MetricSet& metrics) {
+  metrics.add_gauge("health", "0 unknown, 1 ok, 2 degraded, 3 critical.", status.health());
+  add_findings("finding", "A health code, valued as twinstore_health.", status, metrics);
   for (const v1::ContinuousBackup& backup : status.backups()) {
     if (!backup.has_age_seconds()) continue;
     metrics.add_gauge("backup_age_seconds", "The age of a continuous backup's newest restorable moment.",
@@ -208,34 +209,26 @@ void add_cluster(const v1::GetStatusResponse& status, MetricSet& metrics) {
   if (summary.has_repair()) add_repair("", summary.repair(), {}, metrics);
 }
 
-// Whether `status` has no quorum, and reports of neither half of all nodes nor most nodes of a site. To those
-// nodes, their isolation looks like a total outage.
-bool is_from_isolated_nodes(const v1::GetStatusResponse& status) {
-  // Reporting nodes, which have a version, minus the others.
+// A node that reports has a version.
+bool is_reporting(const v1::NodeStatus& node) { return !node.version().empty(); }
+
+// Otherwise the silent nodes may have a quorum and a later map, and serve every volume.
+bool describes_whole_cluster(const v1::GetStatusResponse& status) {
+  return !status.is_map_unconfirmed() || std::ranges::all_of(status.nodes(), is_reporting);
+}
+
+// Whether half of all nodes report, or most nodes of a site. A smaller part is probably just isolated.
+bool covers_site(const v1::GetStatusResponse& status) {
+  // Reporting nodes minus the others.
   std::map<std::string_view, int> site_margins;
   int total_margin = 0;
   for (const v1::NodeStatus& node : status.nodes()) {
-    const int margin = node.version().empty() ? -1 : 1;
+    const int margin = is_reporting(node) ? 1 : -1;
     site_margins[node.site()] += margin;
     total_margin += margin;
   }
-  return status.is_map_unconfirmed() && total_margin < 0 &&
-         std::ranges::none_of(site_margins, [](const auto& entry) { return entry.second > 0; });
-}
-
-v1::GetStatusResponse mark_service_unknown(v1::GetStatusResponse status) {
-  status.clear_health();
-  status.mutable_counters()->clear_state();
-  status.mutable_counters()->set_unknown_volume_count(status.summary().volume_count());
-  status.mutable_summary()->clear_unavailable_count();
-  status.mutable_commit_log_summary()->clear_unavailable_count();
-  for (v1::VolumeStatus& log : *status.mutable_commit_logs()) log.clear_service();
-  auto& findings = *status.mutable_findings();
-  const auto is_known = [](const v1::HealthFinding& finding) {
-    return finding.health() != v1::HEALTH_UNKNOWN;
-  };
-  findings.erase(std::remove_if(findings.begin(), findings.end(), is_known), findings.end());
-  return status;
+  return total_margin >= 0 ||
+         std::ranges::any_of(site_margins, [](const auto& entry) { return entry.second > 0; });
 }
 
 }  // namespace
@@ -243,10 +236,18 @@ v1::GetStatusResponse mark_service_unknown(v1::GetStatusResponse status) {
 std::string format_metrics(const v1::NodeStatistics& node, const v1::GetStatusResponse& status) {
   MetricSet metrics;
   add_node(node, metrics);
-  if (is_from_isolated_nodes(status)) {
-    add_cluster(mark_service_unknown(status), metrics);
-  } else {
+  // The status is empty if GetStatus failed.
+  metrics.add_gauge("map_confirmed", "1 if a controller quorum confirms this node's cluster metrics.",
+                    status.has_counters() && !status.is_map_unconfirmed() ? 1 : 0);
+  if (describes_whole_cluster(status)) {
     add_cluster(status, metrics);
+  } else {
+    add_cluster({}, metrics);
+    // A site cannot tell its isolation from the loss of the other site and the witness. Only a scraper that
+    // sees both sites can, so these findings have their own name.
+    if (covers_site(status))
+      add_findings("partial_view_finding", "As twinstore_finding, among the nodes that this one reaches.",
+                   status, metrics);
   }
   add_local_redundancy(node.name(), status, metrics);
   return metrics.format_text();

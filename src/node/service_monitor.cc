@@ -1,6 +1,7 @@
 #include "node/service_monitor.h"
 
 #include "cluster/counter_service.h"
+#include "common/text.h"
 
 namespace twinstore {
 namespace {
@@ -8,7 +9,6 @@ namespace {
 constexpr Duration kSampleInterval = 250ms;
 // Requests wait out a shorter gap, such as a change of owner.
 constexpr Duration kMinStopDuration = 1s;
-constexpr Duration kBaselinePeriod = 10s;
 // A failure after a longer pause starts a new wire::ServiceReport::FailurePeriod.
 constexpr Duration kMaxFailurePause = 60s;
 
@@ -20,7 +20,8 @@ void ServiceMonitor::fill_report(wire::NodeReport& report) {
     next_sample_time_ = now + kSampleInterval;
     sample_volumes(now);
     sample_replies(now);
-    if (now - baseline_period_start_ >= kBaselinePeriod) finish_baseline_period(now);
+    sample_other_site();
+    sample_latencies(now);
   }
   wire::ServiceReport& service = *report.mutable_service();
   for (const auto& [volume, time] : unserved_times_) {
@@ -31,10 +32,12 @@ void ServiceMonitor::fill_report(wire::NodeReport& report) {
   service.set_failed_count(replies_.back().failed_count - replies_.front().failed_count);
   service.set_short_timeout_failed_count(replies_.back().short_timeout_failed_count -
                                          replies_.front().short_timeout_failed_count);
-  service.set_long_timeout_commit_count(replies_.back().long_timeout_commit_count -
-                                        replies_.front().long_timeout_commit_count);
+  if (service.short_timeout_failed_count() > 0)
+    service.set_short_timeout_office(
+        quote_text(admission_.get_counts(WorkClass::kCounter).short_timeout_office));
   if (latest_failures_.request_count() > 0) *service.mutable_latest_failures() = latest_failures_;
-  if (service.refused_count() + service.failed_count() > 0) is_baseline_period_healthy_ = false;
+  service.set_site_silence_start_micros(site_silence_start_micros_);
+  service.set_site_silence_end_micros(site_silence_end_micros_);
 }
 
 void ServiceMonitor::sample_volumes(Time now) {
@@ -44,7 +47,6 @@ void ServiceMonitor::sample_volumes(Time now) {
   std::map<VolumeId, Time> unserved_times;
   stalled_volumes_.clear();
   for (const auto& [id, volume] : context_.map.get_all_volumes()) {
-    if (volume.degraded_since_seconds() != 0) is_baseline_period_healthy_ = false;
     if (context_.map.find_owner_node(id) != context_.node) continue;
     const HostedVolume* owner = volumes_.find_owner(id);
     if (owner != nullptr && owner->is_stalled()) stalled_volumes_.push_back(id);
@@ -57,8 +59,9 @@ void ServiceMonitor::sample_volumes(Time now) {
 void ServiceMonitor::sample_replies(Time now) {
   const AdmissionController::ClassCounts& counts = admission_.get_counts(WorkClass::kCounter);
   const uint64_t previous_count = replies_.empty() ? 0 : replies_.back().count_unserved();
-  replies_.push_back({now, counts.succeeded_count, counts.refused_count, counts.failed_count,
-                      counts.short_timeout_failed_count, counts.long_timeout_commit_count});
+  replies_.push_back({now, counts.succeeded_count, counts.refused_count,
+                      counts.failed_count - counts.short_timeout_failed_count,
+                      counts.short_timeout_failed_count});
   extend_failure_period(replies_.back().count_unserved() - previous_count);
   while (replies_.size() > 2 && now - replies_[1].time >= kCounterWindow) replies_.pop_front();
 }
@@ -75,18 +78,28 @@ void ServiceMonitor::extend_failure_period(uint64_t request_count) {
   latest_failures_.set_request_count(latest_failures_.request_count() + request_count);
 }
 
-void ServiceMonitor::finish_baseline_period(Time now) {
-  for (const WorkClass priority : {WorkClass::kCounter, WorkClass::kBatch, WorkClass::kReport}) {
-    Baseline& baseline = baselines_.at(static_cast<size_t>(priority));
-    const Histogram& totals = admission_.get_counts(priority).latencies.counts;
-    if (is_baseline_period_healthy_ && totals != baseline.period_start_counts) {
-      std::ranges::transform(totals, baseline.period_start_counts, baseline.latest.emplace().begin(),
-                             std::minus());
-    }
-    baseline.period_start_counts = totals;
+void ServiceMonitor::sample_other_site() {
+  const std::vector<NodeId> uncontacted_nodes = context_.leases.get_uncontacted_nodes();
+  std::optional<Duration> silence;
+  for (const auto& [id, node] : context_.map.get_nodes()) {
+    if (!context_.map.are_in_different_sites(id, context_.node) ||
+        std::ranges::count(uncontacted_nodes, id) > 0)
+      continue;
+    silence = std::min(silence.value_or(Duration::max()), context_.leases.get_unreachable_duration(id));
   }
-  baseline_period_start_ = now;
-  is_baseline_period_healthy_ = true;
+  if (!silence) return;
+  has_reached_other_site_ |= silence == 0ns;
+  const bool was_silent = std::exchange(is_other_site_silent_, has_reached_other_site_ && silence > 0ns);
+  if (!is_other_site_silent_) return;
+  site_silence_end_micros_ = context_.runtime.get_wall_micros();
+  if (!was_silent) site_silence_start_micros_ = site_silence_end_micros_ - *silence / 1us;
+}
+
+void ServiceMonitor::sample_latencies(Time now) {
+  for (const WorkClass priority : {WorkClass::kCounter, WorkClass::kBatch, WorkClass::kReport}) {
+    const AdmissionController::ClassCounts& counts = admission_.get_counts(priority);
+    baselines_.at(static_cast<size_t>(priority)).add_sample(counts.latencies, counts.succeeded_count, now);
+  }
 }
 
 }  // namespace twinstore

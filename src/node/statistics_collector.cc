@@ -96,8 +96,8 @@ v1::NodeStatistics StatisticsCollector::describe_node() const {
     statistics.set_succeeded_count(counts.succeeded_count);
     statistics.set_failed_count(counts.failed_count);
     statistics.set_client_error_count(counts.client_error_count);
-    if (const auto& baseline = service_.get_baseline(priority))
-      statistics.mutable_baseline_latency_counts()->Add(baseline->begin(), baseline->end());
+    if (const LatencyCounts* baseline = service_.find_baseline(priority))
+      statistics.mutable_baseline_latency_counts()->Add(baseline->counts.begin(), baseline->counts.end());
     statistics.set_active_count(counts.active_count);
     statistics.mutable_latency_counts()->Add(counts.latencies.counts.begin(), counts.latencies.counts.end());
     statistics.set_latency_sum_ms(counts.latencies.sum_ms);

@@ -22,10 +22,10 @@ tests:
   - name: an isolated node's findings count only while no node has a confirmed map
     interval: 15s
     input_series:
-      - series: twinstore_finding{job="twinstore", instance="a", code="COUNTERS_NOT_SERVED"}
+      - series: twinstore_partial_view_finding{job="twinstore", instance="a", code="COUNTERS_NOT_SERVED"}
         values: 3x12
       - series: twinstore_health{job="twinstore", instance="a"}
-        values: 3x12
+        values: 0x12
       - series: twinstore_map_confirmed{job="twinstore", instance="a"}
         values: 0x12
       - series: twinstore_health{job="twinstore", instance="b"}

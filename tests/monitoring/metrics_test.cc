@@ -38,15 +38,23 @@ TEST(Metrics, IsolatedNodeExportsTheClusterAsUnknown) {
   const std::string metrics = format_metrics({}, make_outage_status(1));
   EXPECT_THAT(metrics, HasSubstr("\ntwinstore_health 0\n"));
   EXPECT_THAT(metrics, HasSubstr("\ntwinstore_service_state 0\n"));
-  EXPECT_THAT(metrics, HasSubstr("NO_CONTROLLER"));
+  EXPECT_THAT(metrics, HasSubstr("\ntwinstore_map_confirmed 0\n"));
   EXPECT_THAT(metrics, Not(HasSubstr("COUNTERS_NOT_SERVED")));
   EXPECT_THAT(metrics, Not(HasSubstr("_unavailable")));
 }
 
-TEST(Metrics, ExportsAnOutageThatASiteOrAQuorumObserves) {
+TEST(Metrics, SiteWithoutAQuorumExportsItsFindingsAsAPartialView) {
+  const std::string metrics = format_metrics({}, make_outage_status(2));
+  EXPECT_THAT(metrics, HasSubstr("twinstore_partial_view_finding{code=\"COUNTERS_NOT_SERVED\"} 3\n"));
+  EXPECT_THAT(metrics, HasSubstr("\ntwinstore_health 0\n"));
+  EXPECT_THAT(metrics, Not(HasSubstr("twinstore_finding{")));
+  EXPECT_THAT(metrics, Not(HasSubstr("_unavailable")));
+}
+
+TEST(Metrics, ExportsAnOutageThatAllNodesOrAQuorumObserve) {
   v1::GetStatusResponse confirmed_status = make_outage_status(1);
   confirmed_status.clear_is_map_unconfirmed();
-  for (const v1::GetStatusResponse& status : {make_outage_status(2), confirmed_status}) {
+  for (const v1::GetStatusResponse& status : {make_outage_status(6), confirmed_status}) {
     const std::string metrics = format_metrics({}, status);
     EXPECT_THAT(metrics, HasSubstr("\ntwinstore_service_state 3\n"));
     EXPECT_THAT(metrics, HasSubstr("twinstore_finding{code=\"COUNTERS_NOT_SERVED\"} 3\n"));

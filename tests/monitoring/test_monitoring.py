@@ -76,19 +76,21 @@ class MetricsTest(LabTestCase):
         metrics = self.wait_for_metric('twinstore_finding{code="DISKS_FAILED"} 1')
         self.run_program("promtool", "check", "metrics", stdin=metrics)
         self.wait_for_metric("twinstore_map_confirmed 1")
-        exported = set(re.findall(r"^twinstore_\w+", metrics, re.MULTILINE))
-        self.assertLessEqual(set(re.findall(r"twinstore_\w+", RULES)), exported)
-        manual = (REPOSITORY / "docs/monitoring.md").read_text()
-        for name in re.findall(r"^# TYPE twinstore_(\w+)", metrics, re.MULTILINE):
-            self.assertIn(f"`{name}`", manual)
-
         for controller in ("north-c1", "north-c2", "south-c1", "south-c2", "witness"):
             self.run_lab("fault", "kill", f"controller:{controller}")
         self.assertNotIn("twinstore_volumes{", self.wait_for_metric("twinstore_health 0"))
         self.wait_for_metric("twinstore_map_confirmed 0")
         # The nodes know without a controller that the lost site's volumes are not served.
         self.run_lab("fault", "kill", "site:north")
-        self.assertNotIn("twinstore_volumes{", self.wait_for_metric("twinstore_health 3"))
+        outage_metrics = self.wait_for_metric('twinstore_partial_view_finding{code="COUNTERS_NOT_SERVED"} 3')
+        self.assertNotIn("twinstore_volumes", outage_metrics)
+
+        metrics += outage_metrics
+        exported = set(re.findall(r"^twinstore_\w+", metrics, re.MULTILINE))
+        self.assertLessEqual(set(re.findall(r"twinstore_\w+", RULES)), exported)
+        manual = (REPOSITORY / "docs/monitoring.md").read_text()
+        for name in re.findall(r"^# TYPE twinstore_(\w+)", metrics, re.MULTILINE):
+            self.assertIn(f"`{name}`", manual)
 
 
 class PrometheusTest(LabTestCase):
@@ -171,7 +173,7 @@ class RunbookTest(unittest.TestCase):
         source = (REPOSITORY / "src/cluster/health_findings.cc").read_text()
         names = re.findall(r'finding\(\s*status,\s*"(\w+)"', source)
         self.assertIn("VOLUMES_ON_LAST_COPY", names)
-        names += [rule.split()[0] for rule in RULES.split("- alert: ")[1:] if "twinstore_finding" not in rule]
+        names += [rule.split()[0] for rule in RULES.split("- alert: ")[1:] if "code:finding:max" not in rule]
         headings = re.findall(r"^#+ .*", (REPOSITORY / "docs/runbooks.md").read_text(), re.MULTILINE)
         self.assertEqual(set(names) - set(re.findall(r"\w+", " ".join(headings))), set())
 

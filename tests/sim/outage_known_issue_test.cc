@@ -2,7 +2,6 @@
 // is then reported as skipped.
 #include <gmock/gmock.h>
 
-#include "node/metrics.h"
 #include "tests/sim/scenario_test.h"
 
 namespace twinstore::sim {
@@ -50,23 +49,6 @@ TEST_F(OutageKnownIssueTest, LogWithRetainedRecordsIsExpectedToRefuseBatchCommit
   // TearDown() reads the log's stored checkpoints, whose interval grows with their size.
   run_for(kRecoveryTimeout);
   GTEST_SKIP() << "expected failure: the node refuses batch commits while South is down";
-}
-
-// P31: an isolated site cannot distinguish its isolation from the loss of the other site and the witness.
-TEST_F(OutageKnownIssueTest, IsolatedSiteIsExpectedToExportAFalseOutage) {
-  start_cluster(1);
-  cut(get_cluster().list_peers(kNorth), get_cluster().list_peers(kSouth));
-  cut(get_cluster().list_peers(kNorth), {kWitness});
-  run_for(kFailoverTimeout);
-  get_scenario().require_progress(kFailoverTimeout);
-  Client& client = get_cluster().add_client(kNorth, {1});
-  const auto status = get_scenario().wait_for_call<v1::GetStatusResponse>([&](auto done) {
-    client.call_admin<v1::GetStatusResponse>("GetStatus", v1::GetStatusRequest(), {}, done);
-  });
-  const std::string metrics = format_metrics({}, status.value());
-  ASSERT_THAT(metrics, testing::HasSubstr("\ntwinstore_map_confirmed 0\n"));
-  ASSERT_THAT(metrics, testing::HasSubstr("\ntwinstore_volumes_unavailable 3\n"));
-  GTEST_SKIP() << "expected failure: North exports every volume as unavailable while South commits";
 }
 
 // U4

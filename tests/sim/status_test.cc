@@ -1,6 +1,8 @@
 // Status while counters are refused, or their writes cannot finish.
 #include <gmock/gmock.h>
 
+#include "common/utc_time.h"
+#include "node/metrics.h"
 #include "tests/sim/scenario_test.h"
 
 namespace twinstore::sim {
@@ -57,20 +59,82 @@ TEST_F(ServiceStatusTest, CountersThatTimeOutLowerHealth) {
   get_network().remove_fault(fault);
 }
 
-TEST_F(ServiceStatusTest, ShortTimeoutsLowerHealthOnlyWhileNoOtherCommitSucceeds) {
+TEST_F(ServiceStatusTest, FailureUnderTheMinimumTimeoutIsAFindingAboutTheClient) {
   start_cluster(1);
   run_for(6s);
   const FaultId fault = drop_messages(Message::kAppend);
   ASSERT_FALSE(wait_for_commit(start_commit(make_put("short", kKey, "new"), get_owner(), 50ms)));
   get_network().remove_fault(fault);
   run_for(500ms);
-  EXPECT_THAT(get_status().findings(), has_code("COUNTERS_REFUSED"));
-  EXPECT_THAT(get_status().counters().message(),
-              testing::HasSubstr("1 failed (1 with a timeout of under 400 ms)"));
-  ASSERT_TRUE(get_scenario().put(kKey, "served"));
-  run_for(500ms);
-  EXPECT_EQ(get_status().health(), v1::HEALTH_OK) << get_status().counters().message();
-  EXPECT_EQ(get_status().counters().state(), v1::SERVICE_STATE_SERVED);
+  const v1::GetStatusResponse status = get_status();
+  EXPECT_EQ(status.health(), v1::HEALTH_OK);
+  EXPECT_EQ(status.counters().state(), v1::SERVICE_STATE_SERVED);
+  EXPECT_EQ(status.counters().failed_count(), 0);
+  EXPECT_THAT(status.counters().message(), testing::HasSubstr("1 requests failed with a timeout under"));
+  const auto finding =
+      std::ranges::find(status.findings(), "CLIENT_TIMEOUTS_TOO_SHORT", &v1::HealthFinding::code);
+  ASSERT_NE(finding, status.findings().end());
+  EXPECT_THAT(finding->names(), testing::ElementsAre(testing::StartsWith("\"office-")));
+  run_for(6s);
+  EXPECT_THAT(get_status().findings(), testing::Not(has_code("CLIENT_TIMEOUTS_TOO_SHORT")));
+}
+
+TEST_F(ServiceStatusTest, IsolatedSiteExportsNoOutageOfTheCluster) {
+  start_cluster(1);
+  cut(get_cluster().list_peers(kNorth), get_cluster().list_peers(kSouth));
+  cut(get_cluster().list_peers(kNorth), {kWitness});
+  run_for(kFailoverTimeout);
+  get_scenario().require_progress(kFailoverTimeout);
+  Client& client = get_cluster().add_client(kNorth, {1});
+  const auto status = get_scenario().wait_for_call<v1::GetStatusResponse>([&](auto done) {
+    client.call_admin<v1::GetStatusResponse>("GetStatus", v1::GetStatusRequest(), {}, done);
+  });
+  const std::string metrics = format_metrics({}, status.value());
+  EXPECT_THAT(metrics, testing::HasSubstr("\ntwinstore_map_confirmed 0\n"));
+  EXPECT_THAT(metrics, testing::HasSubstr("\ntwinstore_service_state 0\n"));
+  EXPECT_THAT(metrics, testing::HasSubstr("twinstore_partial_view_finding{code=\"COUNTERS_NOT_SERVED\"} 3"));
+  EXPECT_THAT(metrics, testing::Not(testing::HasSubstr("twinstore_volumes")));
+  EXPECT_THAT(metrics, testing::Not(testing::HasSubstr("twinstore_finding{")));
+}
+
+TEST_F(ServiceStatusTest, SiteLossWithoutTheWitnessIsRecordedOnceTheQuorumReturns) {
+  start_cluster(1);
+  cut_power({kWitness});
+  run_for(5s);
+  cut_power(get_cluster().list_peers(kNorth));
+  run_for(1min);
+  restart(get_cluster().list_peers(kNorth));
+  run_for(20s);
+  std::vector<std::string> messages;
+  for (const wire::Event& event : get_cluster().get_map().get_events()) {
+    if (event.code() == "SITE_UNREACHABLE") messages.push_back(event.message());
+  }
+  EXPECT_THAT(messages,
+              testing::ElementsAre(testing::HasSubstr("Site north was down or cut off from site south")));
+}
+
+TEST_F(ServiceStatusTest, SiteThatStartsLateAfterABlackoutIsDatedBeforeIt) {
+  start_cluster(1);
+  run_for(1min);
+  ASSERT_TRUE(put_text("text"));
+  run_for(10s);
+  const uint64_t blackout_micros = get_cluster().add_client(kNorth).get_runtime().get_wall_micros();
+  cut_power(get_cluster().list_peers());
+  run_for(10min);
+  restart({kWitness});
+  restart(get_cluster().list_peers(kSouth));
+  run_for(1min);
+  const auto& events = get_cluster().get_map().get_events();
+  const auto loss = std::ranges::find(events, "WINNER_SET", &wire::Event::code);
+  ASSERT_NE(loss, events.end());
+  EXPECT_LE(loss->earliest_start_micros(), blackout_micros);
+  EXPECT_GE(loss->earliest_start_micros(), blackout_micros - 10s / 1us);
+  const auto outage = std::ranges::find(events, "CONTROLLER_QUORUM_RESTORED", &wire::Event::code);
+  ASSERT_NE(outage, events.end());
+  EXPECT_THAT(outage->message(),
+              testing::HasSubstr("Nothing is recorded from " +
+                                 format_utc_time(loss->earliest_start_micros() / 1'000'000)));
+  EXPECT_EQ(std::ranges::count(events, "SITE_UNREACHABLE", &wire::Event::code), 0);
 }
 
 TEST_F(ServiceStatusTest, ClientDoesNotAcceptTheStatusOfAnIsolatedSite) {

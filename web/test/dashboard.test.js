@@ -92,6 +92,23 @@ async function runWithRequests(method, data, action) {
   await Promise.all([sendRequests(), action().finally(() => (isDone = true))]);
 }
 
+/**
+ * Shows the page with edited replies of GetStatistics while `action` runs.
+ * @param {(statistics: import("../format.js").Message) => void} editStatistics
+ * @param {() => Promise<unknown>} action
+ */
+async function runWithStatistics(editStatistics, action) {
+  await page.route("**/GetStatistics", async (route) => {
+    const json = await (await route.fetch()).json();
+    editStatistics(json);
+    await route.fulfill({ json });
+  });
+  await action().finally(() => page.unrouteAll({ behavior: "wait" }));
+}
+
+/** @param {string} text Holds a time as the page shows it. */
+const parseFirstTime = (text) => Date.parse(/\d{4}-\d\d-\d\d \d\d:\d\d:\d\d/.exec(text)?.[0].replace(" ", "T") + "Z");
+
 before(async () => {
   runLab("up", "--nodes-per-site", "3", "--disk-mode", "modelled", "--volumes", "8");
   config = JSON.parse(readFileSync(configPath, "utf8"));
@@ -136,6 +153,13 @@ test("signing out removes the token and the data", async () => {
   await page.locator("#sign-in").waitFor();
 });
 
+test("a token with a prefix is told why it sees no events", async () => {
+  await signIn(runCommand("token", "create", "office", "--role", "reader", "--prefix", "north/").trim());
+  await waitForText("#incidents .note", /could not be read: .*prefix/);
+  assert.doesNotMatch(await getText("body"), /No quorum|No incident|All 0 events|nodes sent figures/);
+  await page.getByRole("button", { name: "Sign out" }).click();
+});
+
 test("a healthy cluster shows its service, disks, copies, latency and versions", async () => {
   await signIn(config.token);
   await waitForText("#health", "ok");
@@ -147,8 +171,36 @@ test("a healthy cluster shows its service, disks, copies, latency and versions",
   const version = runCommand("--version").trim().split(" ")[1];
   assert.equal(await page.locator("#nodes td", { hasText: version }).count(), 6);
   assert.equal(await page.locator("#link td", { hasText: version }).count(), 5);
-  await runWithRequests("Get", { keys: ["south/a"] }, () => waitForPositiveRate("p99 when healthy"));
+  await runWithRequests("Get", { keys: ["south/a"] }, () => waitForPositiveRate("p99 at best"));
   await saveScreenshot("healthy");
+});
+
+test("failover is not ready if no site could carry the load", async () => {
+  await waitForText("#readiness h2", "Failover: ready");
+  const readiness = ["north", "south"].map((site) => ({ site, obstacles: ["counters would need 140% of its CPU"] }));
+  await runWithStatistics(
+    (statistics) => Object.assign(statistics, { readiness }),
+    async () => {
+      await waitForText("#readiness", "south cannot take over: counters would need 140%");
+      assert.equal(await page.locator("#readiness h2").textContent(), "Failover: not ready");
+    },
+  );
+});
+
+test("counters that are far slower than at best need attention", async () => {
+  let requestCount = 0;
+  await runWithStatistics(
+    ({ nodes, latencyBoundsMs }) => {
+      requestCount += 100;
+      const createCounts = (/** @type {number} */ boundMs) => [...latencyBoundsMs, Infinity].map((bound) => (bound === boundMs ? requestCount : 0));
+      for (const node of nodes) Object.assign(node.priorities[0], { latencyCounts: createCounts(500), baselineLatencyCounts: createCounts(8) });
+    },
+    async () => {
+      await waitForText("#findings li", "Half of the counter requests take over 200 ms, against at most 8 ms at best.");
+      assert.equal(await getCounterCell("p99 at best").innerText(), "≤ 8");
+    },
+  );
+  await page.reload();
 });
 
 test("invalid requests are errors, not traffic", async () => {
@@ -259,7 +311,7 @@ test("a rebuild shows its bytes and time left, and the earlier latency to a new 
   runLab("fault", "start", "site:north");
   await page.reload();
   await waitForText("#rebuild", /[\d.]+ [kM]B left, about \d+ (s|min)/);
-  assert.match(await getCounterCell("p99 when healthy").innerText(), /\d/);
+  assert.match(await getCounterCell("p99 at best").innerText(), /\d/);
   assert.match(await getText("#readiness"), /north cannot take over/);
   await saveScreenshot("rebuild");
   runLab("fault", "heal", "link");
@@ -303,31 +355,35 @@ test("the history shows the lost quorum, and the counters that failed without it
   await waitForText("#incidents li", /COUNTERS_FAILED.*At least \d+ counter requests were refused or failed from .* UTC/);
 });
 
-test("the history shows a power loss of both sites, and that its start is unknown", async () => {
+test("a site that starts late after a blackout is not lost at the return", async () => {
   const revision = Number(JSON.parse(runCommand("status", "--json")).mapRevision);
   runLab("fault", "power-loss", "all");
+  const blackoutTime = Date.now();
   await waitForText("#health", "unknown");
+  for (const name of ["witness", "north-c1", "north-c2", "south-c1", "south-c2"]) runLab("fault", "start", `controller:${name}`);
+  // The page shows a single time for a loss that is found within 10 s.
+  await sleep(11_000);
+  injectNodeFaults("start", "south");
+  await waitForText("#site-loss", /found at .* UTC; the site was last seen working at .*Site north is down/);
+  assert.ok(parseFirstTime((await getText("#site-loss")).split("last seen")[1]) <= blackoutTime);
   runLab("fault", "start", "all");
   await waitForText("#health", "ok");
-  await waitForRefreshes();
+  await waitForText("#site-loss", "It caught up at");
   const keys = await page.locator("#incidents li").evaluateAll((items) => items.map((item) => item.getAttribute("data-key") ?? ""));
-  assert.match(keys.filter((key) => parseInt(key) > revision).join("\n"), /lost their quorum.*unknown when the outage began/);
+  const outage = keys.filter((key) => parseInt(key) > revision && key.includes("CONTROLLER_QUORUM_RESTORED")).at(-1) ?? "";
+  assert.match(outage, /lost their quorum.*Nothing is recorded from/);
+  assert.ok(parseFirstTime(outage) <= blackoutTime);
 });
 
-test("a site that starts late after an outage is not given a duration", async () => {
-  const events = [
-    { code: "CONTROLLER_QUORUM_RESTORED", message: "The controllers lost their quorum" },
-    { code: "WINNER_SET", message: "Site south is down or cut off; site north takes over" },
-    { code: "WINNER_CLEARED", message: "Site south has caught up" },
-  ].map((event, index) => ({ ...event, mapRevision: index + 1, timeMicros: (1e9 + index) * 1e6 }));
-  await page.route("**/ListEvents", (route) => route.fulfill({ json: { events: route.request().postDataJSON().afterRevision ? [] : events } }));
-  await page.reload();
-  await waitForText("#site-loss", "Site south is down");
-  const text = await getText("#site-loss");
-  await page.unroute("**/ListEvents");
-  await page.reload();
-  assert.match(text, /its start is unknown/);
-  assert.doesNotMatch(text, /s later/);
+test("a site that is lost while the witness is down is recorded", async () => {
+  runLab("fault", "kill", "controller:witness");
+  runLab("fault", "kill", "site:north");
+  await waitForText("#service", "Counters are not being served");
+  // Shorter incidents are not recorded.
+  await sleep(3000);
+  runLab("fault", "start", "all");
+  await waitForText("#health", "ok");
+  await waitForText("#incidents li:nth-child(-n+20)", /SITE_UNREACHABLE.*Site north was down or cut off from site south at least from/);
 });
 
 test("a change of configuration or a cut link calls no disk missing", async () => {
@@ -400,4 +456,9 @@ test("the page of a lost node drops its figures, and links to the other nodes", 
   await page.getByRole("link", { name: "south-02" }).click();
   await signIn(config.token);
   await waitForText("#findings li", /NODES_DOWN.*south-01/);
+});
+
+test("the wait for a dead node is not called copying", async () => {
+  await waitForText("#rebuild", /Waiting up to ten minutes for the missing disks to return.*\d+ replacements take only new writes/);
+  assert.doesNotMatch(await getText("#rebuild"), /starting|syncing/);
 });
