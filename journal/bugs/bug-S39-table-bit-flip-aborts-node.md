@@ -1,12 +1,18 @@
-# S39: one inverted bit in a table's properties block aborts the node
+# S39: one inverted bit in a table's properties block aborted the node
 
-Model-written. Found by a model that tested the repair of disks. Not fixed, and not attempted. 0.2.0 has it too.
+Model-written. Found by a model that tested the repair of disks. 0.2.0 has it too.
 
-**Shown.** With the highest bit of that block's last byte inverted, 9 of 9 starts failed an assertion of RocksDB, which names no file. The node's other disks stay down with it.
-4 of about 3,400 random damages in the last 3,000 bytes of tables had this effect. The next lower bit is repaired at once.
+**Shown.** With the highest bit of that block's last byte inverted, 9 of 9 starts failed an assertion of RocksDB, which names no file. The node's other disks stayed down with it.
+4 of about 3,400 random damages in the last 3,000 bytes of tables had this effect. The next lower bit was repaired at once.
 
-**Cause, not checked against RocksDB's source.** RocksDB 7.8 seems to parse that block before it verifies the checksum, and Debian's build has assertions.
+**Cause.** `ReadTablePropertiesHelper` in RocksDB's `table/meta_blocks.cc` parses the block first, and verifies its checksum afterwards, because an ingestion may have
+rewritten a field of it. That bit announces a hash index, whose size then fails an assertion. Debian's build has assertions.
 
-**Why it stays.** A fix must parse the table's footer and verify the block before RocksDB reads it, on the path of every table open.
+| Option | Verdict |
+|---|---|
+| Verify every table's whole-file checksum before an open | Reads the whole disk at each start, and misses tables that are opened on demand. |
+| Read and verify the block when a table is opened | One more read for each open, which is a seek on a hard disk. RocksDB's own read could still return other bytes. |
+| Verify the block within RocksDB's own reads | Chosen: `TablePropertiesVerifier`. It needs no read, and examines exactly the bytes that RocksDB parses. |
 
-**Expected failure.** `storage/table_bit_flip_aborts_node`.
+**Test.** `TableTailDamageTest` inverts each bit of a table's last 256 bytes, with a small and a large properties block. It aborted without the fix.
+The lab script of this bug found 3 aborts in 3 starts before the fix; afterwards none, and the disk was repaired.

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "disk/direct_appender.h"
+#include "disk/table_properties_verifier.h"
 
 // RocksDB is not instrumented, so ThreadSanitizer sees its memcpy() calls but not the atomics that order
 // them. NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
@@ -125,11 +126,23 @@ class IdentityFile final : public rocksdb::FSSequentialFileOwnerWrapper {
 
 class RandomAccessFile final : public rocksdb::FSRandomAccessFile {
  public:
-  explicit RandomAccessFile(std::unique_ptr<DiskFile> file) : file_(std::move(file)) {}
+  explicit RandomAccessFile(std::unique_ptr<DiskFile> file) : file_(std::move(file)) {
+    if (file_->get_path().ends_with(".sst")) properties_verifier_.emplace(file_->get_size());
+  }
 
   IOStatus Read(uint64_t offset, size_t size, const IOOptions&, Slice* result, char* scratch,
                 IODebugContext*) const override {
     if (are_reads_refused) return IOStatus::Busy();
+    IOStatus status = read_through_cache(offset, size, result, scratch);
+    if (!status.ok() || !properties_verifier_) return status;
+    const Result<> verified = properties_verifier_->verify_read(offset, result->ToStringView());
+    if (verified) return status;
+    *result = {};
+    return IOStatus::Corruption(file_->get_path(), verified.error().message);
+  }
+
+ private:
+  IOStatus read_through_cache(uint64_t offset, size_t size, Slice* result, char* scratch) const {
     const auto cache = cached_reads.find(file_->get_path());
     if (cache == cached_reads.end()) return read_uncached(offset, size, result, scratch);
     for (const CachedRead& read : cache->second) {
@@ -142,7 +155,6 @@ class RandomAccessFile final : public rocksdb::FSRandomAccessFile {
     return status;
   }
 
- private:
   IOStatus read_uncached(uint64_t offset, size_t size, Slice* result, char* scratch) const {
     IOStatus status = read_slice(*file_, offset, {scratch, size}, result);
     // After a short read within a table, the readahead of RocksDB 7.8 fails an assertion.
@@ -155,6 +167,7 @@ class RandomAccessFile final : public rocksdb::FSRandomAccessFile {
   }
 
   std::unique_ptr<DiskFile> file_;
+  mutable std::optional<TablePropertiesVerifier> properties_verifier_;
 };
 
 class WritableFile final : public rocksdb::FSWritableFile {
