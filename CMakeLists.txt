@@ -17,7 +17,7 @@ add_link_options(-fuse-ld=lld-22)
 
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
-enable_testing()
+include(cmake/tests.cmake)
 
 add_subdirectory(proto)
 # libstdc++ 12 calls its own deprecated functions in std::stable_sort.

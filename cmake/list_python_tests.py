@@ -1,17 +1,20 @@
-"""Usage: list_python_tests.py FILE...
+"""Usage: list_python_tests.py SEPARATE_CASES_REGEX FILE...
 
-Prints "MODULE.CLASS.METHOD" for each unittest case in the files. The cases of a class that has its own setUpClass share
-a fixture, so they are printed as one "MODULE.CLASS".
+Prints "MODULE.CLASS.METHOD" for each unittest case in the files. The cases of a class with a setUpClass share its
+fixture, and are printed as one "MODULE.CLASS", unless SEPARATE_CASES_REGEX matches that name.
 """
 
 import importlib
+import re
 import sys
 import unittest
 from collections.abc import Iterator
 from pathlib import Path
 
 
-def list_tests(path: Path) -> Iterator[str]:
+def list_tests(path: Path, separate_cases_regex: str) -> Iterator[str]:
+    if "unittest.main(" not in path.read_text():
+        sys.exit(f"{path} does not call unittest.main(), so it would run no test")
     sys.path.insert(0, str(path.parent))
     try:
         module = importlib.import_module(path.stem)
@@ -22,13 +25,15 @@ def list_tests(path: Path) -> Iterator[str]:
     for name, value in vars(module).items():
         if not isinstance(value, type) or not issubclass(value, unittest.TestCase) or value.__module__ != path.stem:
             continue
+        class_name = f"{path.stem}.{name}"
         methods = unittest.defaultTestLoader.getTestCaseNames(value)
-        if methods and any("setUpClass" in vars(base) for base in value.__mro__ if base is not unittest.TestCase):
-            yield f"{path.stem}.{name}"
+        has_fixture = any("setUpClass" in vars(base) for base in value.__mro__ if base is not unittest.TestCase)
+        if methods and has_fixture and not re.search(separate_cases_regex, class_name):
+            yield class_name
         else:
-            yield from (f"{path.stem}.{name}.{method}" for method in methods)
+            yield from (f"{class_name}.{method}" for method in methods)
 
 
 if __name__ == "__main__":
-    for argument in sys.argv[1:]:
-        print(*list_tests(Path(argument)), sep="\n")
+    for argument in sys.argv[2:]:
+        print(*list_tests(Path(argument), sys.argv[1]), sep="\n")

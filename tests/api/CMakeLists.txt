@@ -1,12 +1,7 @@
 add_twinstore_test(api twinstore_backup twinstore_client twinstore_controller twinstore_node)
 
-# Each of these drives the programs and client libraries as a user would; most start a lab cluster.
-file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
-foreach(script ${scripts})
-  cmake_path(GET script STEM name)
-  add_test(NAME api.${name} COMMAND python3 ${script} --verbose)
-  set_tests_properties(api.${name} PROPERTIES TIMEOUT 600 PROCESSORS 4 ENVIRONMENT_MODIFICATION
-    "PATH=path_list_prepend:${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PATH=path_list_append:${PROJECT_SOURCE_DIR}/build/seaweedfs/bin;PYTHONPATH=set:${PROJECT_SOURCE_DIR}/clients/python")
-endforeach()
-# Its 40 client processes and gigabytes of replies would disturb other labs.
-set_tests_properties(api.test_resource_limits PROPERTIES RUN_SERIAL TRUE)
+# These drive the programs and client libraries as a user would; most classes start a lab cluster.
+# A backup case mostly waits for its follower, so each gets its own lab, and they run in parallel.
+add_python_tests(api
+  SEPARATE_CASES "^test_(backup_(repository_faults|retention|rollback)|continuous_backup|restore_after_rollback)[.]"
+  LONG_TESTS "^test_(backup|hardware_changes|s3_backup|status|client_network)[.]" HEAVY_TESTS "^test_resource_limits[.]")

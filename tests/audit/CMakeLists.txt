@@ -1,5 +1,5 @@
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 add_test(NAME Audit.ShortScenarioAndCorruptedHistories
-  COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/test_audit.py)
-set_tests_properties(Audit.ShortScenarioAndCorruptedHistories PROPERTIES PROCESSORS 4 TIMEOUT 900 LABELS drill
+  COMMAND ${LAB_TEST_LAUNCHER} ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/test_audit.py)
+set_tests_properties(Audit.ShortScenarioAndCorruptedHistories PROPERTIES ${HEAVY_TEST_PROPERTIES} TIMEOUT 900 LABELS drill
   ENVIRONMENT "PYTHONPATH=${PROJECT_SOURCE_DIR}/audit;TWINSTORE_LAB=$<TARGET_FILE:twinstore-lab>")

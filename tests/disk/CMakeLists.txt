@@ -1,1 +1,1 @@
-add_twinstore_test(disk twinstore_disk)
+add_twinstore_test(disk twinstore_disk PROPERTIES ${REAL_DISK_PROPERTIES})

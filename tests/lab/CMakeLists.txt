@@ -12,11 +12,19 @@ endif()
 set(drill_min_success 0.5)
 
 function(add_drill_test name)
-  add_test(NAME Drill.${name} COMMAND twinstore-lab drill ${ARGN}
+  add_test(NAME Drill.${name} COMMAND ${LAB_TEST_LAUNCHER} $<TARGET_FILE:twinstore-lab> drill ${ARGN}
     --rate ${drill_rate} --connections 40 --workload-threads 1 --data-mb 5 --volumes 4
     --nodes-per-site 3 --disk-groups 3 --phase-duration 2 --max-gap 30 --min-success ${drill_min_success}
     --wait-timeout 180)
-  set_tests_properties(Drill.${name} PROPERTIES PROCESSORS 4 TIMEOUT 900 LABELS drill)
+  set_tests_properties(Drill.${name} PROPERTIES PROCESSORS 3 COST 40 TIMEOUT 900 LABELS drill)
+  if(name MATCHES "^(chaos|resync|rebuild-storm|report-totals)")
+    set_tests_properties(Drill.${name} PROPERTIES COST ${LONG_TEST_COST})
+  # These overload their clusters, or allow no request to fail.
+  elseif(name MATCHES "^(overload|deferred-work|retry-storm|rolling-restart|site-drain|hardware-changes)")
+    set_tests_properties(Drill.${name} PROPERTIES ${HEAVY_TEST_PROPERTIES})
+  elseif(name MATCHES "^power-loss")
+    set_tests_properties(Drill.${name} PROPERTIES ${REAL_DISK_PROPERTIES})
+  endif()
 endfunction()
 
 foreach(copies 1 2)

@@ -3,6 +3,7 @@ add_twinstore_test(sim twinstore_sim twinstore_etcd)
 foreach(first_seed 1 101 201 301 401)
   add_test(NAME SimulatorSeeds.From${first_seed}
            COMMAND twinstore-sim run --first-seed ${first_seed} --seeds 100 --jobs 1)
+  set_tests_properties(SimulatorSeeds.From${first_seed} PROPERTIES COST 20)
 endforeach()
 
 add_test(NAME PlantedBugs.MatchTheSource COMMAND python3 ${PROJECT_SOURCE_DIR}/sim/plant_bugs.py --check)

@@ -1,1 +1,1 @@
-add_twinstore_test(storage twinstore_node twinstore_storage twinstore_net)
+add_twinstore_test(storage twinstore_node twinstore_storage twinstore_net PROPERTIES ${REAL_DISK_PROPERTIES} COST 5)

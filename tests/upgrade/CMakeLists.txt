@@ -1,2 +1,2 @@
 # The archived clusters have fixed addresses.
-add_python_tests(upgrade PROCESSORS 2 LAUNCHER ${PROJECT_SOURCE_DIR}/tests/support/isolate-network)
+add_python_tests(upgrade LAUNCHER ${PROJECT_SOURCE_DIR}/tests/support/isolate-network)
