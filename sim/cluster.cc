@@ -13,10 +13,11 @@ namespace twinstore::sim {
 namespace {
 
 Topology make_topology(const ClusterOptions& options) {
-  Topology topology{.site_names = {"north", "south"},
-                    .copies_per_site = options.copies_per_site,
-                    .keyspaces = options.keyspaces,
-                    .control = options.control};
+  Topology topology{
+      .site_names = {"north", "south"},
+      .copies_per_site = options.copies_per_site,
+      .keyspaces = options.keyspaces,
+      .settings = {.values = {.control = options.control, .scrub_interval = options.scrub_interval}}};
   DiskId disk_count = 0;
   for (const SiteId site : {kNorth, kSouth}) {
     for (uint32_t index = 0; index < options.nodes_per_site; ++index) {
@@ -63,23 +64,25 @@ class Cluster::Host : public DiskOpener, public PeerHandler {
     machine_.start_process();
     for (const ControllerSpec& spec : topology.controllers)
       transport_.set_peer_address(spec.id, spec.peer_address);
+    const auto own_settings = cluster_.options_.file_settings.find(id);
+    const FileSettings& file_settings =
+        own_settings == cluster_.options_.file_settings.end() ? topology.settings : own_settings->second;
     if (is_controller(id)) {
       const ProcessConfig config{
           .cluster_id = "simulation", .admin_token_hash = hash_token(kAdminToken), .topology = topology};
+      wire::MapUpdate initial_map = make_initial_map(config);
+      if (cluster_.options_.is_map_without_settings) initial_map.mutable_settings()->clear_values();
       controller = std::make_unique<Controller>(
           ControllerOptions{.id = id,
-                            .initial_map = make_initial_map(config),
-                            .timing = topology.timing,
+                            .initial_map = std::move(initial_map),
+                            .file_settings = file_settings,
                             .timestamp_sample_interval = cluster_.options_.timestamp_sample_interval},
           machine_, transport_, cluster_.metadata_->get_store(id), machine_);
       return cluster_.network_.set_handler(id, controller.get());
     }
     const NodeSpec& spec = topology.nodes.at(id - 1);
-    NodeOptions options{.id = id,
-                        .timing = topology.timing,
-                        .control = topology.control,
-                        .commit_limits = cluster_.options_.commit_limits,
-                        .scrub_interval = cluster_.options_.scrub_interval};
+    NodeOptions options{
+        .id = id, .file_settings = file_settings, .commit_limits = cluster_.options_.commit_limits};
     for (const DiskSpec& disk : spec.disks) options.disks.push_back(disk.id);
     for (const ControllerSpec& peer : topology.controllers) options.controllers.push_back(peer.id);
     node = std::make_unique<Node>(std::move(options), machine_, transport_,

@@ -34,6 +34,10 @@ struct ClusterOptions {
   std::vector<KeyspaceSpec> keyspaces = {
       {"north", kNorth, 1}, {"south", kSouth, 1}, {"state", std::nullopt, 1}};
   ControlOptions control;
+  // The topology files of these processes have other settings than the rest.
+  std::map<PeerId, FileSettings> file_settings;
+  // The first map has no settings, like that of an earlier release.
+  bool is_map_without_settings = false;
   CommitLimits commit_limits;
   // Short, so that scrubs overlap faults.
   Duration scrub_interval = 5s;

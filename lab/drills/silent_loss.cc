@@ -14,7 +14,7 @@ constexpr Duration kFailureDelayLimit = 1s;
 constexpr Duration kIdleDuration = 4s;
 
 Duration get_scrub_interval(const Drill& drill) {
-  return drill.get_cluster().get_topology().storage.scrub_interval;
+  return drill.get_cluster().get_topology().settings.values.scrub_interval;
 }
 
 void set_load_fraction(Drill& drill, double fraction) {

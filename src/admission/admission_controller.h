@@ -88,6 +88,7 @@ class AdmissionController {
   };
 
   AdmissionController(AdmissionLaw law, Runtime& runtime, LoadMonitor& load);
+  void set_law(AdmissionLaw law) { is_enabled_ = law != AdmissionLaw::kOff; }
 
   // Fails with kResourceExhausted and a retry delay.
   Result<std::shared_ptr<Ticket>> admit(const AdmissionRequest& request);
@@ -122,7 +123,7 @@ class AdmissionController {
   // Frees the windows of commits that wait for a stalled volume, and refuses those that would join them.
   void release_stalled_writes();
 
-  const bool is_enabled_;
+  bool is_enabled_;
   Runtime& runtime_;
   LoadMonitor& load_;
   CounterLimit counter_limit_;

@@ -12,7 +12,7 @@ namespace twinstore {
 // Tells a link whose queue delays the heartbeats from one that is cut: the former keeps delivering.
 class LinkDelayDetector {
  public:
-  LinkDelayDetector(NodeId node, Timing timing, const Runtime& runtime, const Transport& transport,
+  LinkDelayDetector(NodeId node, const Timing& timing, const Runtime& runtime, const Transport& transport,
                     const ClusterMap& map)
       : node_(node), timing_(timing), runtime_(runtime), transport_(transport), map_(map) {}
 
@@ -24,7 +24,7 @@ class LinkDelayDetector {
 
  private:
   const NodeId node_;
-  const Timing timing_;
+  const Timing& timing_;
   const Runtime& runtime_;
   const Transport& transport_;
   const ClusterMap& map_;

@@ -26,7 +26,7 @@ class LoadMonitor {
     Duration link{};
   };
 
-  LoadMonitor(NodeId node, Timing timing, const Runtime& runtime, const Transport& transport,
+  LoadMonitor(NodeId node, const Timing& timing, const Runtime& runtime, const Transport& transport,
               const ClusterMap& map)
       : node_(node), timing_(timing), runtime_(runtime), transport_(transport), map_(map) {}
 
@@ -76,7 +76,7 @@ class LoadMonitor {
   void add_to_cluster_load(const wire::NodeLoad& load);
 
   const NodeId node_;
-  const Timing timing_;
+  const Timing& timing_;
   const Runtime& runtime_;
   const Transport& transport_;
   const ClusterMap& map_;

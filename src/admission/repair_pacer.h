@@ -20,6 +20,10 @@ class RepairPacer final : public ResyncPacer {
   // The thread of `bulk` stops before the pacer is destroyed.
   RepairPacer(NodeId node, ControlOptions options, Duration heartbeat_interval, Runtime& runtime,
               BulkServices bulk, const ClusterMap& map);
+  void set_options(ControlOptions options, Duration heartbeat_interval) {
+    options_ = options;
+    heartbeat_interval_ = heartbeat_interval;
+  }
 
   void request_permit(ResyncDemand demand, Grant grant) override;
   [[nodiscard]] Duration get_source_delay(NodeId source) const override;
@@ -64,8 +68,8 @@ class RepairPacer final : public ResyncPacer {
   void adjust_path(Path& path, SendRate::Sample sample);
 
   const NodeId node_;
-  const ControlOptions options_;
-  const Duration heartbeat_interval_;
+  ControlOptions options_;
+  Duration heartbeat_interval_;
   Runtime& runtime_;
   const ClusterMap& map_;
   FetchScheduler scheduler_{runtime_};

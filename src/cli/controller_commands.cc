@@ -32,7 +32,7 @@ Result<int> run_controller(const std::string& config_file) {
   ControllerHost& host = **started;
   Controller controller({.id = host.config.get_process().id,
                          .initial_map = make_initial_map(host.config),
-                         .timing = host.config.topology.timing},
+                         .file_settings = host.config.topology.settings},
                         host.process->get_loop(), host.process->get_transport(), *host.supervisor,
                         host.process->get_state_file());
   MessageRouter router(*host.supervisor, controller);

@@ -33,16 +33,14 @@ StorageOptions make_storage_options(const ProcessConfig& config, const NodeSpec&
                          .write_buffer_bytes = storage.write_buffer_bytes,
                          .capacity_bytes = storage.capacity_bytes,
                          .log_retention_bytes = storage.log_retention_bytes,
-                         .scrub_interval = storage.scrub_interval};
+                         .scrub_interval = config.topology.settings.values.scrub_interval};
   for (const DiskSpec& disk : node.disks) options.directories[disk.id] = config.directory / disk.directory;
   return options;
 }
 
 NodeOptions make_node_options(const Topology& topology, const NodeSpec& node) {
-  NodeOptions options{.id = node.id,
-                      .timing = topology.timing,
-                      .control = topology.control,
-                      .scrub_interval = topology.storage.scrub_interval};
+  NodeOptions options{
+      .id = node.id, .file_settings = topology.settings, .has_own_read_log = !topology.read_log_path.empty()};
   for (const DiskSpec& disk : node.disks) options.disks.push_back(disk.id);
   for (const ControllerSpec& controller : topology.controllers) options.controllers.push_back(controller.id);
   return options;
@@ -103,10 +101,11 @@ Result<int> run_node(const NodeArguments& arguments) {
   if (!tls) return tl::unexpected(tls.error());
   NodeOptions node_options = make_node_options(config->topology, *spec);
   node_options.get_certificate_expiry = [tls = *tls] { return tls->get_expiry_seconds(); };
-  if (!config->topology.read_log_path.empty()) {
-    // Each append opens the file again, so a rotation needs no signal.
-    node_options.append_read_log =
-        std::bind_front(append_to_file, config->directory / config->topology.read_log_path);
+  // Each append opens the file again, so a rotation needs no signal.
+  node_options.append_read_log = std::bind_front(
+      append_to_file,
+      config->directory / (node_options.has_own_read_log ? config->topology.read_log_path : "reads.log"));
+  if (node_options.has_own_read_log) {
     if (const Result<> result = node_options.append_read_log(""); !result)
       return make_error(ErrorCode::kInvalidArgument, "audit.read_log: {}", result.error().message);
   }

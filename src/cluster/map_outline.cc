@@ -103,6 +103,7 @@ uint64_t compute_outline_digest(const wire::MapUpdate& outline) {
   wire::MapUpdate summary;
   *summary.mutable_settings()->mutable_keyspaces() = outline.settings().keyspaces();
   *summary.mutable_settings()->mutable_tokens() = outline.settings().tokens();
+  *summary.mutable_settings()->mutable_values() = outline.settings().values();
   *summary.mutable_settings()->mutable_restores() = outline.settings().restores();
   for (const wire::DiskInfo& disk : outline.disks()) {
     wire::DiskInfo& row = *summary.add_disks();

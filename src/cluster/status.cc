@@ -8,6 +8,7 @@
 #include "cluster/health_findings.h"
 #include "cluster/outvoted_copy.h"
 #include "cluster/placement.h"
+#include "cluster/settings_status.h"
 #include "cluster/site_readiness.h"
 #include "common/text.h"
 
@@ -96,6 +97,7 @@ class StatusBuilder {
     status_.set_link_state(get_link_state(map_, evidence_));
     add_failover_readiness(map_, evidence_, up_disks_, status_);
     add_counter_service(map_, evidence_, status_);
+    add_settings(map_, evidence_, status_);
     add_health_findings(map_, evidence_, status_);
     return std::move(status_);
   }

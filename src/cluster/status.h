@@ -27,6 +27,8 @@ struct StatusEvidence {
   std::set<PeerId> voting_controllers;
   // By live controller, those whose reports reach it, itself included.
   std::map<PeerId, std::set<PeerId>> heard_controllers;
+  // Of the live controllers, at least the map revision and the file settings.
+  std::map<PeerId, wire::ControllerReport> controller_reports;
   // Nodes and controllers as which two processes are running.
   std::set<PeerId> duplicate_peers;
   // 0 if none is known: the map cannot change, and may be outdated.

@@ -8,6 +8,7 @@
 #include "common/address.h"
 #include "common/check.h"
 #include "common/files.h"
+#include "common/map_settings.h"
 #include "common/toml_reader.h"
 
 namespace twinstore {
@@ -106,6 +107,7 @@ wire::MapUpdate make_initial_map(const ProcessConfig& config) {
   for (const std::string& name : topology.site_names) settings.add_site_names(name);
   settings.set_copies_per_site(topology.copies_per_site);
   settings.set_preferred_site(topology.preferred_site);
+  store_settings(topology.settings.values, map.revision(), settings);
   for (const ControllerSpec& controller : topology.controllers) {
     describe_process(controller, *settings.add_controllers());
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <sstream>
 
 #include "common/address.h"
 #include "common/text.h"
@@ -39,10 +40,7 @@ class TopologyParser {
     read_controllers(root);
     read_keyspaces(root);
     for (TomlReader& table : root.get_tables("additions")) read_addition(table);
-    read_timing(root.get_table("timing"));
-    read_control(root.get_table("control"));
-    read_storage(root.get_table("storage"));
-    read_audit(root.get_table("audit"));
+    read_settings(root);
   }
 
  private:
@@ -243,36 +241,36 @@ class TopologyParser {
     }
   }
 
-  void read_timing(TomlReader table) {
-    Timing& timing = topology_.timing;
-    const auto read_duration = [&](const std::string& key, Duration minimum, Duration& value) {
-      value = 1ms * table.get_integer(key, 1, 60000, value / 1ms);
-      if (value < minimum) {
-        table.fail_field(key, fmt::format("{} is less than three heartbeat intervals ({} ms)", value / 1ms,
-                                          minimum / 1ms));
-      }
-    };
-    read_duration("heartbeat_interval_ms", 0ms, timing.heartbeat_interval);
-    read_duration("suspicion_timeout_ms", 3 * timing.heartbeat_interval, timing.suspicion_timeout);
-    read_duration("lease_duration_ms", 3 * timing.heartbeat_interval, timing.lease_duration);
-    table.reject_unknown_keys();
-  }
-
-  void read_control(TomlReader table) {
-    ControlOptions& control = topology_.control;
-    // Stored topologies may name "rate" or "threshold", which now select the default.
-    const bool is_admission_off =
-        table.get_choice("admission", {"off", "window", "rate", "threshold"}, 1) == 0;
-    control.admission = is_admission_off ? AdmissionLaw::kOff : AdmissionLaw::kWindow;
-    control.resync_pacing =
-        static_cast<ResyncPacing>(table.get_choice("resync_pacing", {"delay", "fixed-rate", "off"}, 0));
-    if (control.resync_pacing == ResyncPacing::kFixedRate) {
-      control.resync_bytes_per_second = table.get_integer("resync_mbit_per_node", 1, 1000000) * 1000000 / 8;
+  void read_settings(TomlReader& root) {
+    Settings& values = topology_.settings.values;
+    SettingTexts& stated_values = topology_.settings.stated_values;
+    if (root.has_key("copies_per_site"))
+      stated_values["copies_per_site"] = std::to_string(topology_.copies_per_site);
+    if (root.has_key("preferred_site"))
+      stated_values["preferred_site"] = topology_.site_names[topology_.preferred_site];
+    std::map<std::string, TomlReader> tables;
+    for (const SettingSpec& spec : list_setting_specs())
+      tables.emplace(spec.table, root.get_table(spec.table));
+    read_storage(tables.at("storage"));
+    topology_.read_log_path = tables.at("audit").get_string("read_log", "");
+    values.is_read_log_required = !topology_.read_log_path.empty();
+    for (const SettingSpec& spec : list_setting_specs()) {
+      TomlReader& table = tables.at(spec.table);
+      std::vector<std::string> choices = spec.choices;
+      // Stored topologies may name these two, which select the default.
+      if (spec.key == "admission") choices.insert(choices.end(), {"rate", "threshold"});
+      const int64_t default_value = spec.get_value(values);
+      spec.set_value(values, choices.empty()
+                                 ? table.get_integer(spec.key, spec.minimum, spec.maximum, default_value)
+                                 : table.get_choice(spec.key, choices, default_value));
+      if (table.has_key(spec.key)) stated_values[spec.get_name()] = spec.format_value(values);
     }
-    table.reject_unknown_keys();
+    if (const std::optional<SettingConflict> conflict = find_setting_conflict(values))
+      tables.at(conflict->spec->table).fail_field(conflict->spec->key, conflict->reason);
+    for (const auto& [name, table] : tables) table.reject_unknown_keys();
   }
 
-  void read_storage(TomlReader table) {
+  void read_storage(TomlReader& table) {
     StorageSpec& storage = topology_.storage;
     const auto read_size = [&](const std::string& key, uint64_t& bytes) {
       bytes = table.get_integer(key, 1, int64_t{1} << 30, bytes >> 20) << 20;
@@ -281,16 +279,8 @@ class TopologyParser {
     read_size("write_buffer_mib", storage.write_buffer_bytes);
     read_size("capacity_mib", storage.capacity_bytes);
     read_size("log_retention_mib", storage.log_retention_bytes);
-    storage.scrub_interval = std::chrono::seconds(
-        table.get_integer("scrub_interval_s", 1, std::chrono::days(365) / 1s, storage.scrub_interval / 1s));
     const std::vector<std::string> modes = {"real", "modelled", "modelled-ssd", "modelled-hdd"};
     storage.disk_mode = modes[table.get_choice("disk_mode", modes, 0)];
-    table.reject_unknown_keys();
-  }
-
-  void read_audit(TomlReader table) {
-    topology_.read_log_path = table.get_string("read_log", "");
-    table.reject_unknown_keys();
   }
 
   Topology& topology_;
@@ -325,6 +315,21 @@ Result<Topology> parse_topology(std::string_view text, std::string_view file_nam
   Topology topology;
   return read_toml(text, file_name, [&](TomlReader& root) { TopologyParser(topology).read_root(root); })
       .map([&] { return std::move(topology); });
+}
+
+std::string remove_cluster_settings(std::string_view text) {
+  toml::table root = toml::parse(text);
+  root.erase("copies_per_site");
+  root.erase("preferred_site");
+  for (const SettingSpec& spec : list_setting_specs()) {
+    toml::table* table = root[spec.table].as_table();
+    if (table == nullptr) continue;
+    table->erase(spec.key);
+    if (table->empty()) root.erase(spec.table);
+  }
+  std::ostringstream stream;
+  stream << root << '\n';
+  return stream.str();
 }
 
 }  // namespace twinstore

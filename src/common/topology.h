@@ -6,10 +6,9 @@
 #include <string_view>
 #include <vector>
 
-#include "common/control_options.h"
 #include "common/ids.h"
 #include "common/result.h"
-#include "common/timing.h"
+#include "common/settings.h"
 
 namespace twinstore {
 
@@ -68,7 +67,6 @@ struct StorageSpec {
   // Per disk. 0 selects the default of StorageOptions.
   uint64_t capacity_bytes = 0;
   uint64_t log_retention_bytes = 0;
-  Duration scrub_interval = std::chrono::days(7);
   // A name that parse_disk_mode() accepts.
   std::string disk_mode = "real";
 };
@@ -82,10 +80,9 @@ struct Topology {
   std::vector<NodeSpec> nodes;
   std::vector<ControllerSpec> controllers;
   std::vector<KeyspaceSpec> keyspaces;
-  Timing timing;
+  FileSettings settings;
   StorageSpec storage;
-  ControlOptions control;
-  // The file in which a node logs who read which key. Empty, which is off, by default: the file grows by
+  // The file in which a node logs who read which key. The log is off by default: the file grows by
   // about 200 bytes a read, and a node that cannot write it refuses reads. Turn it on where look-ups must be
   // accounted for (journal/decisions/token-limits.md).
   std::string read_log_path;
@@ -99,5 +96,7 @@ struct Topology {
 
 // Errors name `file_name`, the line and the field.
 Result<Topology> parse_topology(std::string_view text, std::string_view file_name);
+// The valid topology `text` without the settings that the cluster map holds.
+std::string remove_cluster_settings(std::string_view text);
 
 }  // namespace twinstore

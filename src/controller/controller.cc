@@ -69,10 +69,10 @@ Controller::Controller(ControllerOptions options, Runtime& runtime, Transport& t
       follower_(runtime, transport, state_file,
                 [this](const wire::MapUpdate& update) { handle_map_change(update); }),
       writer_(runtime, store, follower_, options_.initial_map.settings().cluster_id()),
-      reports_(options_.timing),
-      detector_(options_.id, options_.timing),
-      peers_(options_.id, options_.timing),
-      resume_time_(runtime.now() + options_.timing.suspicion_timeout),
+      reports_(timing_),
+      detector_(options_.id, timing_),
+      peers_(options_.id, timing_),
+      resume_time_(runtime.now() + timing_.suspicion_timeout),
       last_tick_time_(runtime.now()),
       last_disk_change_time_(runtime.now()),
       next_report_time_(runtime.now()),
@@ -98,18 +98,19 @@ void Controller::tick() {
   if (runtime_.now() >= next_report_time_) send_controller_report();
   transfer_leadership_if_due();
   last_tick_time_ = runtime_.now();
-  Duration interval = options_.timing.heartbeat_interval / (store_.is_leader() ? 3 : 1);
+  Duration interval = timing_.heartbeat_interval / (store_.is_leader() ? 3 : 1);
   if (failover_ && failover_->failure_time > last_tick_time_)
     interval = std::min(interval, failover_->failure_time - last_tick_time_);
   runtime_.schedule(interval, lifetime_.bind([this] { tick(); }));
 }
 
 void Controller::send_controller_report() {
-  next_report_time_ = runtime_.now() + options_.timing.heartbeat_interval * 9 / 10;
+  next_report_time_ = runtime_.now() + timing_.heartbeat_interval * 9 / 10;
   wire::PeerMessage message;
   *message.mutable_controller_report() = peers_.make_report(get_map(), reports_, runtime_.now());
   message.mutable_controller_report()->set_is_active(is_active());
   message.mutable_controller_report()->set_is_voting(can_vote());
+  *message.mutable_controller_report()->mutable_file_settings() = settings_.get_reported_values();
   for (const wire::NodeInfo& controller : get_settings().controllers()) {
     if (controller.id() != options_.id) transport_.send(controller.id(), Lane::kControl, message);
   }
@@ -166,8 +167,8 @@ void Controller::update_lagging_node(const wire::NodeReport& report) {
     return static_cast<void>(map_send_times_.erase(report.node()));
   // The active controller's push is usually in flight, and it gets the first chance to repeat it.
   const Time now = runtime_.now();
-  const Duration active_delay = report.map_revision() == 0 ? 0ns : 2 * options_.timing.heartbeat_interval;
-  const Duration delay = is_active() ? active_delay : options_.timing.suspicion_timeout / 2;
+  const Duration active_delay = report.map_revision() == 0 ? 0ns : 2 * timing_.heartbeat_interval;
+  const Duration delay = is_active() ? active_delay : timing_.suspicion_timeout / 2;
   Time& send_time = map_send_times_.try_emplace(report.node(), now + delay).first->second;
   if (now < send_time) return;
   send_time = now + kMapResendInterval;
@@ -175,6 +176,7 @@ void Controller::update_lagging_node(const wire::NodeReport& report) {
 }
 
 void Controller::handle_map_change(const wire::MapUpdate& update) {
+  if (update.has_settings()) settings_.apply_map();
   const auto is_change = [](const wire::Event& event) { return event.code().starts_with("DISKS_"); };
   if (update.is_complete() || std::ranges::any_of(update.events(), is_change))
     last_disk_change_time_ = runtime_.now();
@@ -220,7 +222,7 @@ Controller::DiskConditions Controller::list_disk_conditions(const ClusterView& v
 
 void Controller::prepare_failover(Time now) {
   const std::optional<Time> failure_time = detector_.find_site_failure_time(get_map(), reports_);
-  const Duration margin = options_.timing.get_site_timeout() / 2;
+  const Duration margin = timing_.get_site_timeout() / 2;
   if (!failure_time || now < *failure_time - margin || now > *failure_time + margin) return failover_.reset();
   if (failover_ && failover_->base_revision == get_map().get_revision() &&
       failover_->failure_time == failure_time)
@@ -236,7 +238,7 @@ void Controller::prepare_failover(Time now) {
 
 void Controller::decide() {
   const Time now = runtime_.now();
-  const Timing& timing = options_.timing;
+  const Timing& timing = timing_;
   if (now - last_tick_time_ > timing.suspicion_timeout / 2) {
     // The silence of the nodes may be this process's own pause.
     TWINSTORE_PROBE("controller.resume_after_pause");
@@ -294,6 +296,7 @@ void Controller::decide() {
   wire::MapUpdate update = plan_revision(get_map(), view, collect_volume_reports(), plan);
   add_timestamp_sample_if_due(update, now);
   raise_timestamp_floor(update, now);
+  settings_planner_.add_changes(get_map(), reports_, calm_time >= kCreationDelay, now, update);
   if (incidents_.is_sample_due(now))
     incidents_.add_events(get_map(), get_status({}), reports_, now, plan.wall_micros, update);
   log_evictions(update, now);
@@ -391,6 +394,13 @@ v1::GetStatusResponse Controller::get_status(const v1::GetStatusRequest& request
                           .has_map_conflict = follower_.has_conflict() || writer_.has_conflict(),
                           .is_map_unconfirmed = is_map_unconfirmed(),
                           .degraded_durations = degradation_.get_durations()};
+  for (const auto& [id, version] : evidence.live_controllers) {
+    if (const wire::ControllerReport* report = peers_.find_current_report(id, now))
+      evidence.controller_reports[id] = *report;
+  }
+  wire::ControllerReport& own_report = evidence.controller_reports[options_.id];
+  own_report.set_map_revision(get_map().get_revision());
+  *own_report.mutable_file_settings() = settings_.get_reported_values();
   if (can_vote()) evidence.voting_controllers.insert(options_.id);
   for (const auto& [id, node] : get_map().get_nodes()) {
     if (const NodeRecord* record = reports_.find_current_record(id, now))
@@ -526,7 +536,9 @@ void Controller::apply_admin_call(const ClusterView& view) {
 
 Completion<> Controller::plan_admin_call(const ClusterView& view, const PendingAdminCall& pending,
                                          wire::MapUpdate& update) {
-  Result<AdminChange> change = plan_admin_change(get_map(), view, pending.call);
+  Result<AdminChange> change = pending.call.method() == "SetSettings"
+                                   ? plan_settings_change(get_map(), reports_, pending.call, runtime_.now())
+                                   : plan_admin_change(get_map(), view, pending.call);
   if (!change) {
     send_admin_reply(pending.sender, pending.call, tl::unexpected(change.error()));
     return nullptr;

@@ -4,11 +4,11 @@
 #include <map>
 
 #include "cluster/map_follower.h"
+#include "cluster/settings_follower.h"
 #include "cluster/status.h"
 #include "cluster/timestamp_samples.h"
 #include "common/runtime.h"
 #include "common/state_file.h"
-#include "common/timing.h"
 #include "common/transport.h"
 #include "controller/controller_peers.h"
 #include "controller/degradation_timer.h"
@@ -18,6 +18,7 @@
 #include "controller/metadata_store.h"
 #include "controller/report_table.h"
 #include "controller/revision_planner.h"
+#include "controller/settings_planner.h"
 
 namespace twinstore {
 
@@ -26,7 +27,7 @@ struct ControllerOptions {
   // The settings, nodes and disks of revision 1, with no volumes. Used only while the store is empty,
   // and for the addresses of peers until a map is loaded.
   wire::MapUpdate initial_map;
-  Timing timing;
+  FileSettings file_settings;
   Duration timestamp_sample_interval = kTimestampSampleInterval;
 };
 
@@ -114,6 +115,10 @@ class Controller : public PeerHandler {
   MetadataStore& store_;
   DegradationTimer degradation_{runtime_};
   MapFollower follower_;
+  SettingsFollower settings_{options_.file_settings, runtime_, follower_.get_map(), [] {}};
+  // Its values follow the map, so its users hold references.
+  const Timing& timing_ = settings_.get_timing();
+  SettingsPlanner settings_planner_{options_.file_settings.values};
   MapWriter writer_;
   ReportTable reports_;
   FailureDetector detector_;

@@ -20,6 +20,7 @@ class ControllerPeers {
 
   // Includes this controller.
   [[nodiscard]] std::set<PeerId> get_live_controllers(Time now) const;
+  [[nodiscard]] const wire::ControllerReport* find_current_report(PeerId controller, Time now) const;
   // By live controller.
   [[nodiscard]] std::map<PeerId, std::string> get_versions(Time now) const;
   // The other live controllers whose etcd members vote.
@@ -40,10 +41,8 @@ class ControllerPeers {
     Time receive_time{};
   };
 
-  [[nodiscard]] const wire::ControllerReport* find_current_report(PeerId controller, Time now) const;
-
   PeerId self_;
-  Timing timing_;
+  const Timing& timing_;
   std::map<PeerId, PeerRecord> peers_;
   bool reaches_both_sites_ = false;
   std::optional<Time> reach_change_time_;

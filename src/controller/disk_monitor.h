@@ -75,7 +75,7 @@ class DiskMonitor {
   static void update_read_slowness(DiskHistory& disk, const DiskSample& sample, Duration site_latency);
   static void update_slowness(DiskHistory& disk, const DiskSample& sample, Duration limit);
 
-  Timing timing_;
+  const Timing& timing_;
   std::map<DiskId, DiskHistory> disks_;
 };
 

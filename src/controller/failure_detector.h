@@ -56,7 +56,7 @@ class FailureDetector {
   void apply_timers(const wire::DiskInfo& disk, Time now, DiskView& view);
 
   PeerId controller_;
-  Timing timing_;
+  const Timing& timing_;
   DiskMonitor monitor_;
   OverloadDetector overload_;
   SlowNodeDetector slow_nodes_;

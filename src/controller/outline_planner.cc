@@ -8,6 +8,7 @@
 #include "cluster/map_outline.h"
 #include "controller/admin_checks.h"
 #include "controller/revision_planner.h"
+#include "controller/settings_planner.h"
 #include "controller/token_changes.h"
 #include "controller/volume_planner.h"
 
@@ -204,6 +205,7 @@ std::string merge_actions(const ClusterMap& map, const wire::MapUpdate& outline,
   *settings.mutable_keyspaces() = outline.settings().keyspaces();
   const std::string revocations = merge_tokens(map, outline.settings(), recovery_revision, settings);
   merge_restores(map, outline.settings(), settings);
+  merge_lost_settings(map, outline.settings(), recovery_revision, settings);
   // The action keeps its revision, which tells the nodes how much of their outlines the map has.
   for (const wire::Event& action : outline.events()) {
     if (std::ranges::count(map.get_events(), action.revision(), &wire::Event::revision) == 0)

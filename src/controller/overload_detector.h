@@ -18,7 +18,7 @@ class OverloadDetector {
   Duration update_eviction_delay(const ClusterMap& map, const ReportTable& reports, Time now);
 
  private:
-  Timing timing_;
+  const Timing& timing_;
   // When each reporter last listed a live node of its own site as unreachable.
   std::map<std::pair<NodeId, NodeId>, Time> false_suspicions_;
 };

@@ -43,7 +43,7 @@ class ReportTable {
   [[nodiscard]] std::string describe_node(NodeId node, Time now) const;
 
  private:
-  Timing timing_;
+  const Timing& timing_;
   std::map<NodeId, NodeRecord> records_;
 };
 

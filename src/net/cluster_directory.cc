@@ -318,11 +318,12 @@ Result<v1::ChangeResponse> extend_cluster_directory(const fs::path& cluster_dire
     const ProcessConfig node_config{.name = addition.node_name,
                                     .cluster_id = config->cluster_id,
                                     .admin_token_hash = config->admin_token_hash};
+    // The map has the current settings, which may differ from those that the cluster was created with.
+    FileContents files = generate_process_files(*ca, node_config, cluster_directory);
+    files[node_directory / kTopologyFileName] = remove_cluster_settings(ca->topology_text);
     written = create_private_directory(node_directory);
-    if (written || written.error().code == ErrorCode::kAlreadyExists) {
-      written =
-          replace_files(cluster_directory, *ca, generate_process_files(*ca, node_config, cluster_directory));
-    }
+    if (written || written.error().code == ErrorCode::kAlreadyExists)
+      written = replace_files(cluster_directory, *ca, files);
   }
   if (written) written = write_file_atomically(topology_path, ca->topology_text);
   if (written) return response;

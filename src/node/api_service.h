@@ -31,6 +31,7 @@ class ApiService : public HttpHandler {
 
   tl::expected<BodyHandler, HttpResponse> accept_request(const HttpRequest& head) override;
   [[nodiscard]] HandlerLoad get_load() const override;
+  void set_read_log_enabled(bool is_enabled) { read_log_.set_enabled(is_enabled); }
 
  private:
   using CallPointer = std::shared_ptr<RpcCall>;

@@ -48,8 +48,8 @@ bool is_fenced_by_wildcard(const wire::DiskInfo& row, const OpenedDisk& opened) 
 
 }  // namespace
 
-DiskSet::DiskSet(const std::vector<DiskId>& disks, Timing timing, Runtime& runtime, const ClusterMap& map,
-                 DiskOpener& opener)
+DiskSet::DiskSet(const std::vector<DiskId>& disks, const Timing& timing, Runtime& runtime,
+                 const ClusterMap& map, DiskOpener& opener)
     : timing_(timing), runtime_(runtime), map_(map), opener_(opener) {
   for (const DiskId id : disks) slots_[id].reopen_time = runtime_.now();
 }
@@ -107,7 +107,10 @@ void DiskSet::attach_registered_disks(Listener& listener, MapFollower& follower)
   std::vector<DiskId> new_disks;
   for (auto& [id, slot] : slots_) {
     open_disk_if_due(id, slot);
-    if (slot.opened.store) slot.opened.store->set_expiry_timestamp(get_expiry_timestamp(map_.get_settings()));
+    if (slot.opened.store) {
+      slot.opened.store->set_expiry_timestamp(get_expiry_timestamp(map_.get_settings()));
+      slot.opened.store->set_scrub_interval(scrub_interval_);
+    }
     if (!slot.opened.store || slot.is_attached || !map_.get_disks().contains(id) ||
         map_.get_disk(id).incarnation() != slot.incarnation) {
       continue;

@@ -21,9 +21,11 @@ class DiskSet {
     virtual void detach_disk(DiskId disk) = 0;
   };
 
-  DiskSet(const std::vector<DiskId>& disks, Timing timing, Runtime& runtime, const ClusterMap& map,
+  DiskSet(const std::vector<DiskId>& disks, const Timing& timing, Runtime& runtime, const ClusterMap& map,
           DiskOpener& opener);
 
+  // The disks get it with the next map.
+  void set_scrub_interval(Duration interval) { scrub_interval_ = interval; }
   // Call after each map change, before any volume applies it. Each disk thus stores the outline of `follower`
   // before any entry of a new configuration.
   void attach_registered_disks(Listener& listener, MapFollower& follower);
@@ -58,7 +60,8 @@ class DiskSet {
   void fail_disk(DiskId id, Slot& slot, Error error);
   [[nodiscard]] std::optional<Error> find_error(DiskId id, const Slot& slot) const;
 
-  Timing timing_;
+  const Timing& timing_;
+  Duration scrub_interval_{};
   Runtime& runtime_;
   const ClusterMap& map_;
   DiskOpener& opener_;

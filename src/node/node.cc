@@ -30,12 +30,13 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServ
       transport_(transport),
       map_follower_(runtime, transport, state_file,
                     [this](const wire::MapUpdate& update) { handle_map_update(update); }),
+      settings_(options_.file_settings, runtime, map_follower_.get_map(), [this] { apply_settings(); }),
       clock_(runtime),
-      leases_(options_.id, options_.timing, runtime, transport, map_follower_.get_map()),
-      link_delay_(options_.id, options_.timing, runtime, transport, map_follower_.get_map()),
-      load_(options_.id, options_.timing, runtime, transport, map_follower_.get_map()),
-      admission_(options_.control.admission, runtime, load_),
-      pacer_(options_.id, options_.control, options_.timing.heartbeat_interval, runtime, bulk,
+      leases_(options_.id, timing_, runtime, transport, map_follower_.get_map()),
+      link_delay_(options_.id, timing_, runtime, transport, map_follower_.get_map()),
+      load_(options_.id, timing_, runtime, transport, map_follower_.get_map()),
+      admission_(settings_.get_settings().control.admission, runtime, load_),
+      pacer_(options_.id, settings_.get_settings().control, timing_.heartbeat_interval, runtime, bulk,
              map_follower_.get_map()),
       fragment_receiver_(bulk, pacer_.get_link_sender(),
                          [this](NodeId sender, wire::PeerMessage reply) {
@@ -45,12 +46,12 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServ
                          }),
       context_{options_.id,           runtime, transport, map_follower_.get_map(), leases_, pacer_,
                options_.commit_limits},
-      disks_(options_.disks, options_.timing, runtime, context_.map, disk_opener),
+      disks_(options_.disks, timing_, runtime, context_.map, disk_opener),
       volumes_(context_, clock_, map_follower_),
       reads_(context_),
       commits_(context_, clock_, reads_, std::bind_front(&VolumeHost::find_coordinator, &volumes_)),
       scans_(context_, clock_, elapsed_clock_),
-      scrubber_(context_, options_.scrub_interval,
+      scrubber_(context_, settings_.get_settings().scrub_interval,
                 [this](VolumeId volume, bool is_result_pending) {
                   if (HostedVolume* owner = volumes_.find_owner(volume))
                     static_cast<HostedRecordVolume*>(owner)->set_verdict_pending(is_result_pending);
@@ -62,16 +63,27 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServ
                        [this](auto done) { statistics_.collect_reports(std::move(done)); }),
       api_service_(runtime, *this, admin_forwarder_, admission_, context_.memory, statistics_,
                    options_.append_read_log) {
-  repeat(kTickInterval, &Node::tick);
-  repeat(kLoadSampleInterval, &Node::adjust_to_load);
-  repeat(options_.timing.heartbeat_interval, &Node::adjust_repair_rates);
-  repeat(options_.timing.heartbeat_interval, &Node::send_heartbeats);
-  repeat(options_.timing.heartbeat_interval, &Node::send_report);
+  repeat(kTickInterval, &Node::tick, lifetime_);
+  repeat(kLoadSampleInterval, &Node::adjust_to_load, lifetime_);
+  apply_settings();
 }
 
-void Node::repeat(Duration interval, void (Node::*method)()) {
-  runtime_.schedule(interval, lifetime_.bind([this, interval, method] {
-    repeat(interval, method);
+void Node::apply_settings() {
+  const Settings& settings = settings_.get_settings();
+  admission_.set_law(settings.control.admission);
+  pacer_.set_options(settings.control, timing_.heartbeat_interval);
+  disks_.set_scrub_interval(settings.scrub_interval);
+  scrubber_.set_interval(settings.scrub_interval);
+  api_service_.set_read_log_enabled(settings.is_read_log_required || options_.has_own_read_log);
+  if (std::exchange(heartbeat_interval_, timing_.heartbeat_interval) == timing_.heartbeat_interval) return;
+  heartbeat_lifetime_.reset();
+  for (const auto method : {&Node::adjust_repair_rates, &Node::send_heartbeats, &Node::send_report})
+    repeat(heartbeat_interval_, method, heartbeat_lifetime_);
+}
+
+void Node::repeat(Duration interval, void (Node::*method)(), const Lifetime& lifetime) {
+  runtime_.schedule(interval, lifetime.bind([this, interval, method, &lifetime] {
+    repeat(interval, method, lifetime);
     (this->*method)();
   }));
 }
@@ -90,12 +102,12 @@ bool Node::is_slow() const {
 }
 
 bool Node::is_map_recent() {
-  return leases_.get_map_confirmation_time() >= runtime_.now() - options_.timing.lease_duration;
+  return leases_.get_map_confirmation_time() >= runtime_.now() - timing_.lease_duration;
 }
 
 void Node::confirm_map(RequestContext context, Completion<> done) {
   // This node may be isolated, and the client needs the rest of its timeout to fail over.
-  context.deadline = std::min(context.deadline, runtime_.now() + options_.timing.lease_duration);
+  context.deadline = std::min(context.deadline, runtime_.now() + timing_.lease_duration);
   const Timestamp timestamp = clock_.generate_timestamp();
   wait_for_map_confirmation(
       context, [this, timestamp] { return leases_.get_map_confirmation() >= timestamp; }, std::move(done));
@@ -221,6 +233,8 @@ void Node::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
 }
 
 void Node::handle_map_update(const wire::MapUpdate& update) {
+  if (update.has_settings()) settings_.apply_map();
+  leases_.set_former_lease_duration(settings_.get_former_lease_duration());
   clock_.observe(get_timestamp_floor(get_map().get_settings()));
   clock_.set_expected_peers(list_working_peers(get_map(), options_.id));
   disks_.attach_registered_disks(volumes_, map_follower_);
@@ -293,12 +307,13 @@ wire::NodeReport Node::make_report() {
   wire::NodeReport report;
   report.set_version(get_version());
   report.set_node(options_.id);
+  *report.mutable_file_settings() = settings_.get_reported_values();
   report.set_process_id(leases_.get_process_id());
   report.set_map_revision(get_map().get_revision());
   report.set_persisted_map_revision(map_follower_.get_persisted_revision());
   report.set_has_map_conflict(map_follower_.has_conflict());
   for (const NodeId node : leases_.get_unreachable_nodes()) report.add_unreachable_nodes(node);
-  for (const NodeId node : leases_.get_silent_nodes(options_.timing.suspicion_timeout / 2))
+  for (const NodeId node : leases_.get_silent_nodes(timing_.suspicion_timeout / 2))
     report.add_silent_nodes(node);
   for (const NodeId node : leases_.get_uncontacted_nodes()) report.add_uncontacted_nodes(node);
   for (const NodeId node : leases_.get_unstable_nodes()) report.add_unstable_nodes(node);

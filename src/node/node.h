@@ -7,7 +7,7 @@
 #include "admission/link_delay_detector.h"
 #include "admission/repair_pacer.h"
 #include "cluster/map_follower.h"
-#include "common/timing.h"
+#include "cluster/settings_follower.h"
 #include "node/api_service.h"
 #include "node/change_coordinator.h"
 #include "node/change_server.h"
@@ -27,13 +27,13 @@ struct NodeOptions {
   std::vector<DiskId> disks;
   // The caller has given their addresses to the transport.
   std::vector<PeerId> controllers;
-  Timing timing;
-  ControlOptions control;
+  FileSettings file_settings;
   CommitLimits commit_limits;
-  Duration scrub_interval = std::chrono::days(7);
   // Returns NodeStatistics.certificate_expiry_seconds.
   std::function<int64_t()> get_certificate_expiry = [] { return 0; };
   ReadLog::Appender append_read_log;
+  // Whether to use it although the cluster does not require a read log.
+  bool has_own_read_log = false;
 };
 
 // A storage node: holds replicas, serves clients and coordinates transactions. It does no I/O of its
@@ -72,7 +72,8 @@ class Node final : public PeerHandler, private RecordBackend {
 
   void handle_map_update(const wire::MapUpdate& update);
   void handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat);
-  void repeat(Duration interval, void (Node::*method)());
+  void apply_settings();
+  void repeat(Duration interval, void (Node::*method)(), const Lifetime& lifetime);
   void tick();
   // Answers a request in time whose deadline may come before the next periodic tick.
   void schedule_deadline_tick(const RequestContext& request);
@@ -87,6 +88,8 @@ class Node final : public PeerHandler, private RecordBackend {
   Runtime& runtime_;
   Transport& transport_;
   MapFollower map_follower_;
+  SettingsFollower settings_;
+  const Timing& timing_ = settings_.get_timing();
   HybridClock clock_;
   ElapsedClock elapsed_clock_{runtime_};
   LeaseTable leases_;
@@ -118,6 +121,9 @@ class Node final : public PeerHandler, private RecordBackend {
   // Messages that need a later map revision.
   MessageQueue early_messages_;
   uint64_t report_sequence_ = 0;
+  // The interval of the timers that `heartbeat_lifetime_` binds.
+  Duration heartbeat_interval_{};
+  Lifetime heartbeat_lifetime_;
   Lifetime lifetime_;
 };
 

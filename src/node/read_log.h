@@ -32,7 +32,8 @@ class ReadLog {
   ReadLog(Runtime& runtime, Appender append_lines)
       : runtime_(runtime), append_lines_(std::move(append_lines)) {}
 
-  [[nodiscard]] bool is_enabled() const { return append_lines_ != nullptr; }
+  [[nodiscard]] bool is_enabled() const { return is_enabled_ && append_lines_ != nullptr; }
+  void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
   // `done` runs once the line is appended. It fails with kUnavailable after an error, at `deadline`, and
   // while an append hangs.
   void add_entry(std::string token_name, std::string method, DisclosedKeys keys, Time deadline,
@@ -61,6 +62,7 @@ class ReadLog {
 
   Runtime& runtime_;
   const Appender append_lines_;
+  bool is_enabled_ = true;
   // These wait for the next append.
   std::vector<Entry> entries_;
   std::vector<WaitingReply> next_replies_;

@@ -21,7 +21,7 @@ constexpr Duration kStablePeriod = 30s;
 
 }  // namespace
 
-LeaseTable::LeaseTable(NodeId node, Timing timing, Runtime& runtime, Transport& transport,
+LeaseTable::LeaseTable(NodeId node, const Timing& timing, Runtime& runtime, Transport& transport,
                        const ClusterMap& map)
     : node_(node),
       timing_(timing),
@@ -29,7 +29,7 @@ LeaseTable::LeaseTable(NodeId node, Timing timing, Runtime& runtime, Transport& 
       transport_(transport),
       map_(map),
       process_id_(runtime.generate_random()),
-      inherited_grant_expiry_(runtime.now() + timing.lease_duration),
+      start_time_(runtime.now()),
       last_send_time_(runtime.now()) {}
 
 void LeaseTable::send_heartbeats(const wire::Heartbeat& base) {
@@ -64,6 +64,7 @@ void LeaseTable::send_heartbeats(const wire::Heartbeat& base) {
       heartbeat.set_echoed_timestamp(peer.timestamp);
       heartbeat.set_echo_delay_us((now - peer.receive_time) / 1us);
       heartbeat.set_is_grant(is_granting_);
+      heartbeat.set_lease_duration_ms(timing_.lease_duration / 1ms);
       if (is_granting_) record_issued_grant(peer, now);
     }
     transport_.send(id, Lane::kControl, std::move(message));
@@ -72,6 +73,7 @@ void LeaseTable::send_heartbeats(const wire::Heartbeat& base) {
   sent_timestamp_ = base.timestamp();
 }
 
+// The revision determines the duration, so a grant outlasts the earlier ones of its revision.
 void LeaseTable::record_issued_grant(Peer& peer, Time now) {
   std::erase_if(peer.issued_grants, [&](const Grant& grant) {
     return grant.expiry <= now ||
@@ -99,7 +101,7 @@ bool LeaseTable::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbea
 
 void LeaseTable::handle_echo(Peer& peer, const wire::Heartbeat& heartbeat, Time now) {
   const Time request_time(static_cast<int64_t>(heartbeat.echoed_send_time()));
-  const Time lease_expiry = request_time + timing_.lease_duration * 9 / 10;
+  const Time lease_expiry = request_time + Duration(heartbeat.lease_duration_ms() * 1ms) * 9 / 10;
   if (now + timing_.heartbeat_interval / 2 < lease_expiry) {
     peer.late_since.reset();
     peer.timely_echo_time = now;
@@ -163,13 +165,14 @@ bool LeaseTable::are_former_leases_released(const wire::VolumeInfo& volume) cons
   if (is_commit_log(volume.id())) return true;
   const Time now = runtime_.now();
   const Revision revision = volume.config().revision();
+  const Time inherited_grant_expiry = start_time_ + std::max(timing_.lease_duration, former_lease_duration_);
   return std::ranges::all_of(volume.history(), [&](const wire::VolumeConfig& former) {
     if (former.owner() == 0) return true;
     const NodeId holder = map_.get_disk(former.owner()).node();
     if (holder == node_) return true;
     const auto found = peers_.find(holder);
     const bool has_applied = found != peers_.end() && found->second.applied_revision >= revision;
-    if (!has_applied && now < inherited_grant_expiry_) {
+    if (!has_applied && now < inherited_grant_expiry) {
       TWINSTORE_PROBE("lease.wait_for_inherited_grant");
       return false;
     }

@@ -16,13 +16,17 @@ namespace twinstore {
 //
 // A grant at map revision R promises that, until it expires or the holder has applied a later revision,
 // the grantor lets no owner named after R take over a volume from the holder. It is valid only once the
-// holder has applied R, so it never covers a volume that the grantor knows to have moved (C3).
+// holder has applied R, so it never covers a volume that the grantor knows to have moved (C3). A grant states its
+// duration, so the two nodes need not have the same setting.
 class LeaseTable {
  public:
-  LeaseTable(NodeId node, Timing timing, Runtime& runtime, Transport& transport, const ClusterMap& map);
+  // `timing` may change while the table exists.
+  LeaseTable(NodeId node, const Timing& timing, Runtime& runtime, Transport& transport, const ClusterMap& map);
 
   // Call once the map is known to be as recent as any that an earlier process of this node applied.
   void enable_grants() { is_granting_ = true; }
+  // An earlier process of this node may have granted leases of `duration`, instead of the current one.
+  void set_former_lease_duration(Duration duration) { former_lease_duration_ = duration; }
 
   // `base` holds the fields that do not concern leases.
   void send_heartbeats(const wire::Heartbeat& base);
@@ -131,13 +135,14 @@ class LeaseTable {
   void accept_pending_grant(Peer& peer) const;
 
   const NodeId node_;
-  const Timing timing_;
+  const Timing& timing_;
   Runtime& runtime_;
   Transport& transport_;
   const ClusterMap& map_;
   const uint64_t process_id_;
   // An earlier process may have granted a full lease just before this one started.
-  const Time inherited_grant_expiry_;
+  const Time start_time_;
+  Duration former_lease_duration_{};
   Time last_send_time_;
   Timestamp sent_timestamp_ = 0;
   bool is_granting_ = false;

@@ -52,6 +52,8 @@ class DirectoryStore final : public DiskStore {
     });
   }
 
+  void set_scrub_interval(Duration interval) override { verifier_.set_interval(interval); }
+
   [[nodiscard]] DiskHealth get_health() const override {
     DiskHealth health = log_.get_health();
     health.error = options_.session->get_error();

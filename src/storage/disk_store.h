@@ -193,6 +193,8 @@ class DiskStore {
   virtual ~DiskStore() = default;
 
   [[nodiscard]] virtual DiskHealth get_health() const = 0;
+  // How often the store verifies its files.
+  virtual void set_scrub_interval(Duration /*interval*/) {}
 
   // Callbacks run in call order, each after its entries and all earlier appends and metadata are synced.
   // With no entries, it only waits for those. Commit logs have one such order, and other volumes another.

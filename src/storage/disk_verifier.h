@@ -32,6 +32,9 @@ class DiskVerifier {
 
   // Call periodically. Starts the next step if it is due.
   void advance_verification();
+  void set_interval(Duration interval) {
+    if (std::exchange(interval_, interval) > interval) next_file_time_ = executor_.get_runtime().now();
+  }
   // The segment that is being compared with the catalog, or 0.
   [[nodiscard]] SegmentId get_open_segment() const { return open_segment_; }
   [[nodiscard]] uint64_t get_finish_micros() const { return progress_.finish_micros; }
@@ -57,7 +60,7 @@ class DiskVerifier {
   Disk& disk_;
   const LogCatalog& catalog_;
   const std::shared_ptr<CellDatabase> database_;
-  const Duration interval_;
+  Duration interval_;
   WorkQueue queue_;
   VerificationProgress progress_;
 

@@ -25,6 +25,7 @@ class ReplicaScrubber {
   using OutvotedOwnerListener = std::function<void(VolumeId volume, bool is_result_pending)>;
 
   ReplicaScrubber(const NodeContext& context, Duration interval, OutvotedOwnerListener listener);
+  void set_interval(Duration interval) { interval_ = interval; }
 
   // These ignore replies to other callers.
   void handle_step_reply(const wire::SnapshotStepReply& reply);
@@ -78,7 +79,7 @@ class ReplicaScrubber {
   void send_verdicts();
 
   const NodeContext& context_;
-  const Duration interval_;
+  Duration interval_;
   const OutvotedOwnerListener listener_;
   const uint64_t start_seconds_;
   std::optional<Scrub> scrub_;

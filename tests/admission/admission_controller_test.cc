@@ -17,7 +17,7 @@ constexpr Duration kServiceTime = 20ms;
 
 // A node whose load reaches `peer` in heartbeats.
 struct TestNode {
-  TestNode(NodeId id, Timing timing, LoadedRuntime& runtime, const Transport& transport,
+  TestNode(NodeId id, const Timing& timing, LoadedRuntime& runtime, const Transport& transport,
            const ClusterMap& map)
       : id(id), load(id, timing, runtime, transport, map), admission(AdmissionLaw::kWindow, runtime, load) {}
 

@@ -102,7 +102,8 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
 
   ManualRuntime runtime;
   ClusterMap map;
-  LoadMonitor load{1, {}, runtime, *this, map};
+  const Timing timing;
+  LoadMonitor load{1, timing, runtime, *this, map};
   AdmissionController admission{AdmissionLaw::kOff, runtime, load};
   AdminForwarder forwarder{
       runtime, *this, map, {kFirstControllerId, kFirstControllerId + 1}, [](auto done) { done({}); }};

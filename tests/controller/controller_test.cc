@@ -564,7 +564,8 @@ TEST_F(ControllerTest, SilentNodesAreUnknownNotHealthy) {
 }
 
 TEST(ReportTableTest, IgnoresReorderedAndFormerProcessReports) {
-  ReportTable table{Timing{}};
+  const Timing timing;
+  ReportTable table{timing};
   const auto add_report = [&](uint64_t process_id, uint64_t sequence, Time now) {
     wire::NodeReport report;
     report.set_node(1);

@@ -91,7 +91,8 @@ TEST_F(IoStallTest, FirstDiskToMeasureASharedReadSlowdownIsNotSlow) {
 }
 
 TEST(DiskMonitorTest, ReadThatSpansProcessPauseIsNoHang) {
-  DiskMonitor monitor{Timing{}};
+  const Timing timing;
+  DiskMonitor monitor{timing};
   wire::DiskReport paused_disk;
   wire::DiskReport other_disk;
   paused_disk.set_id(1);

@@ -35,13 +35,13 @@ class LeaseTableTest : public testing::Test {
       wire::Heartbeat echo;
       echo.set_echoed_process_id(table.get_process_id());
       echo.set_echoed_send_time((runtime.now() - round_trip).count());
+      echo.set_lease_duration_ms(timing.lease_duration / 1ms);
       table.handle_heartbeat(2, echo);
       table.send_heartbeats({});
     }
   }
 
   void set_stalled_peers(std::set<PeerId> peers) { transport_.stalled_peers = std::move(peers); }
-  LeaseTable make_table(Timing timing) { return {1, timing, runtime, transport_, map_}; }
 
  private:
   CallbackTransport transport_;
@@ -49,7 +49,8 @@ class LeaseTableTest : public testing::Test {
 
  protected:
   ManualRuntime runtime;
-  LeaseTable leases{1, {}, runtime, transport_, map_};
+  Timing timing;
+  LeaseTable leases{1, timing, runtime, transport_, map_};
   wire::VolumeInfo volume;
 };
 
@@ -67,7 +68,8 @@ TEST_F(LeaseTableTest, AnotherProcessOfTheNodeDoesNotReleaseIt) {
 }
 
 TEST_F(LeaseTableTest, PeerWhoseLeasesKeepArrivingExpiredIsUnreachable) {
-  LeaseTable table = make_table({.suspicion_timeout = 1s});
+  timing.suspicion_timeout = 1s;
+  LeaseTable& table = leases;
   exchange_heartbeats(table, 300ms, 10s);
   exchange_heartbeats(table, 450ms, 2s);
   EXPECT_EQ(table.get_unreachable_duration(2), 0ns);

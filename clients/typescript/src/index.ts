@@ -4,3 +4,4 @@ export { getTransactionId, isOutcomeUnknown } from "./errors.js";
 export * from "./generated/twinstore/v1/admin_pb.js";
 export * from "./generated/twinstore/v1/record_pb.js";
 export * from "./generated/twinstore/v1/restore_pb.js";
+export * from "./generated/twinstore/v1/settings_pb.js";
