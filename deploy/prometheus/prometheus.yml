@@ -6,6 +6,7 @@ rule_files: [alerts.yml]
 scrape_configs:
   - job_name: twinstore
     scheme: https
+    # Written by `twinstore token create monitoring --role monitor`. Such a token reads no record.
     authorization: { credentials_file: twinstore-token }
     tls_config: { ca_file: ca.pem }
     static_configs:

@@ -67,7 +67,7 @@ void add_token_commands(CLI::App& group) {
   const auto creation = std::make_shared<v1::CreateTokenRequest>();
   v1::Token& token = *creation->mutable_token();
   create->add_option("NAME", *token.mutable_name(), "The token's name")->required();
-  create->add_option("--role", *token.mutable_role(), "reader, writer or admin")->required();
+  create->add_option("--role", *token.mutable_role(), "monitor, backup, reader, writer or admin")->required();
   create->add_option("--office", *token.mutable_office(), "The office, for fair shares under overload");
   create->add_option("--highest-priority", *token.mutable_highest_priority(), "counter, batch or report")
       ->default_val("counter");

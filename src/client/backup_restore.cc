@@ -118,6 +118,7 @@ v1::Restore describe_restore(const RestoreSource& source, ExistingRecords existi
   if (!source.has_outcomes && comparison.newest_version != 0)
     restore.set_source_version(comparison.newest_version);
   restore.set_keeps_existing(existing == ExistingRecords::kKeep);
+  restore.set_refuses_existing(existing == ExistingRecords::kRefuse);
   return restore;
 }
 

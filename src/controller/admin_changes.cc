@@ -153,6 +153,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
     const Result<SiteId> site = find_site(map, request.home_site());
     if (!site) return tl::unexpected(site.error());
     row.set_home_site(*site);
+    change.description += " at site " + request.home_site();
   }
   // A new cluster creates its first volumes together.
   if (map.get_volumes().empty()) return change;

@@ -157,7 +157,7 @@ std::string merge_tokens(const ClusterMap& map, const wire::ClusterSettings& los
   const auto is_changed_since_recovery = [&](const wire::TokenInfo& token) {
     return std::ranges::any_of(map.get_events(), [&](const wire::Event& event) {
       return event.revision() > recovery_revision && event.code().starts_with("TOKEN_") &&
-             event.message().ends_with(" token " + token.name());
+             event.message().substr(0, event.message().find(':')).ends_with(" token " + token.name());
     });
   };
   settings.clear_tokens();

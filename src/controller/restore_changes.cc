@@ -24,6 +24,11 @@ std::string describe_keys(const v1::Restore& restore) {
   return text;
 }
 
+std::string_view describe_mode(const v1::Restore& restore) {
+  if (restore.refuses_existing()) return "adding missing records, and failing if an existing one differs";
+  return restore.keeps_existing() ? "keeping existing records" : "replacing existing records";
+}
+
 }  // namespace
 
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
@@ -49,12 +54,12 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
       imports_outcomes(restore, get_cluster_identity(settings)))
     return make_dropped_restore_error();
   AdminChange change{.event_code = "RESTORE_STARTED",
-                     .description = fmt::format("Restore {} to version {} of {}, {} existing records",
-                                                describe_keys(restore), restore.source_version(),
+                     .description = fmt::format("Restore {} to version {} of {}, {}", describe_keys(restore),
+                                                restore.source_version(),
                                                 restore.source_cluster_id().empty()
                                                     ? "another keyspace"
                                                     : "cluster " + quote_text(restore.source_cluster_id()),
-                                                restore.keeps_existing() ? "keeping" : "replacing")};
+                                                describe_mode(restore))};
   return record_restore(*change.update.mutable_settings() = std::move(settings), std::move(restore)).map([&] {
     return change;
   });

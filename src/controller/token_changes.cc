@@ -1,11 +1,12 @@
 #include "controller/token_changes.h"
 
 #include <algorithm>
-#include <array>
 
 #include "common/connect_protocol.h"
 #include "common/keys.h"
+#include "common/roles.h"
 #include "common/text.h"
+#include "common/utc_time.h"
 #include "controller/admin_checks.h"
 
 namespace twinstore {
@@ -17,10 +18,8 @@ constexpr size_t kTokenHashBytes = 32;
 constexpr size_t kMaxPrefixBytes = 256;
 // The start of the year 9999.
 constexpr uint64_t kMaxExpirySeconds = 253'370'764'800;
-// Indexed by wire::Role.
-constexpr std::array<std::string_view, 4> kRoleNames = {"", "reader", "writer", "admin"};
 
-Result<> validate_limits(const ClusterMap& map, const v1::Token& token) {
+Result<> validate_limits(const ClusterMap& map, const v1::Token& token, wire::Role role) {
   size_t total_bytes = 0;
   for (const auto* prefixes : {&token.prefixes(), &token.read_prefixes()}) {
     for (const std::string& prefix : *prefixes) {
@@ -35,13 +34,27 @@ Result<> validate_limits(const ClusterMap& map, const v1::Token& token) {
                       "the token's prefixes have {} bytes in all; the limit is {}", total_bytes,
                       kMaxPrefixBytes);
   }
-  if (total_bytes != 0 && token.role() == kRoleNames[wire::ROLE_ADMIN]) {
+  if (total_bytes != 0 && role == wire::ROLE_ADMIN) {
     return make_error(ErrorCode::kInvalidArgument,
                       "an admin token cannot have prefixes, because it could create a token without them");
   }
+  if (total_bytes != 0 && role != wire::ROLE_READER && role != wire::ROLE_WRITER)
+    return make_error(ErrorCode::kInvalidArgument, "a {} token cannot have prefixes", token.role());
   if (token.expiry_seconds() <= kMaxExpirySeconds) return {};
   return make_error(ErrorCode::kInvalidArgument, "token.expirySeconds is {}; the maximum is {}",
                     token.expiry_seconds(), kMaxExpirySeconds);
+}
+
+// The text before the colon ends with the name, by which a forced recovery finds the event.
+std::string describe_creation(const v1::Token& token) {
+  std::string text = fmt::format("Create {} token {}: highest priority {}", token.role(), token.name(),
+                                 token.highest_priority());
+  if (!token.office().empty()) text += ", office " + token.office();
+  for (const std::string& prefix : token.prefixes()) text += fmt::format(", prefix {:?}", prefix);
+  for (const std::string& prefix : token.read_prefixes()) text += fmt::format(", read prefix {:?}", prefix);
+  if (token.expiry_seconds() != 0)
+    text += fmt::format(", expires {} UTC", format_utc_time(token.expiry_seconds()));
+  return text;
 }
 
 template <typename Source, typename Target>
@@ -64,14 +77,15 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   if (auto valid = validate_name("token.office", token.office()); !valid && !token.office().empty()) {
     return tl::unexpected(valid.error());
   }
-  const auto role = std::find(kRoleNames.begin() + 1, kRoleNames.end(), token.role());
-  if (role == kRoleNames.end()) {
-    return make_error(ErrorCode::kInvalidArgument, "token.role is {}; expected reader, writer or admin",
+  const auto* role = std::ranges::find(kRoles, token.role(), &RoleName::name);
+  if (role == kRoles.end()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "token.role is {}; expected monitor, backup, reader, writer or admin",
                       quote_text(token.role()));
   }
   const Result<WorkClass> priority = parse_priority(token.highest_priority());
   if (!priority) return tl::unexpected(priority.error());
-  if (auto valid = validate_limits(map, token); !valid) return tl::unexpected(valid.error());
+  if (auto valid = validate_limits(map, token, role->role); !valid) return tl::unexpected(valid.error());
   if (request.hash().size() != kTokenHashBytes) {
     return make_error(ErrorCode::kInvalidArgument, "hash has {} bytes; expected {}", request.hash().size(),
                       kTokenHashBytes);
@@ -83,12 +97,11 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   if (map.get_settings().tokens_size() >= kMaxTokenCount) {
     return make_error(ErrorCode::kFailedPrecondition, "the cluster has {} tokens, its limit", kMaxTokenCount);
   }
-  AdminChange change{.event_code = "TOKEN_CREATED",
-                     .description = fmt::format("Create {} token {}", token.role(), token.name())};
+  AdminChange change{.event_code = "TOKEN_CREATED", .description = describe_creation(token)};
   wire::TokenInfo& row = *(*change.update.mutable_settings() = map.get_settings()).add_tokens();
   row.set_name(token.name());
   row.set_hash(request.hash());
-  row.set_role(static_cast<wire::Role>(role - kRoleNames.begin()));
+  row.set_role(role->role);
   row.set_office(token.office());
   copy_limits(token, row);
   row.set_highest_priority(static_cast<uint32_t>(*priority));
@@ -115,7 +128,8 @@ v1::ListTokensResponse list_tokens(const ClusterMap& map) {
   for (const wire::TokenInfo& row : map.get_settings().tokens()) {
     v1::Token& token = *response.add_tokens();
     token.set_name(row.name());
-    token.set_role(std::string(kRoleNames.at(row.role())));
+    if (const auto* role = std::ranges::find(kRoles, row.role(), &RoleName::role); role != kRoles.end())
+      token.set_role(std::string(role->name));
     token.set_office(row.office());
     copy_limits(row, token);
     token.set_highest_priority(

@@ -7,6 +7,7 @@
 #include "common/key_range.h"
 #include "common/restore_history.h"
 #include "common/text.h"
+#include "node/access_policy.h"
 #include "node/change_position.h"
 #include "node/dashboard.h"
 #include "node/metrics.h"
@@ -23,6 +24,7 @@ namespace {
 namespace protobuf = google::protobuf;
 
 constexpr Duration kDefaultTimeout = 3s;
+constexpr std::string_view kReadinessPath = "/readyz";
 // Any token may make a read-only admin call, and a controller then parses it on its event loop.
 constexpr size_t kMaxReadOnlyAdminBytes = size_t{64} << 10;
 
@@ -71,12 +73,6 @@ HttpResponse make_method_refusal(const HttpRequest& head, const char* allowed_me
                            {ErrorCode::kUnimplemented, fmt::format("the HTTP method is {}; expected {}",
                                                                    quote_text(head.method), allowed_method)},
                            {{"allow", allowed_method}});
-}
-
-Error make_prefix_refusal(const Credential& credential, std::string_view operation) {
-  return {ErrorCode::kPermissionDenied,
-          fmt::format("{} needs a token without prefixes, and token {} has some", operation,
-                      quote_text(credential.name()))};
 }
 
 HttpResponder add_slow_node_header(HttpResponder respond) {
@@ -137,9 +133,9 @@ ApiService::ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder&
       memory_(memory),
       statistics_(statistics),
       read_log_(runtime, std::move(append_read_log)) {
-  const auto add_route = [this](const protobuf::MethodDescriptor* method, Handler handler, wire::Role role,
+  const auto add_route = [this](const protobuf::MethodDescriptor* method, Handler handler,
                                 bool needs_admission) {
-    routes_[fmt::format("/{}/{}", method->service()->full_name(), method->name())] = {method, handler, role,
+    routes_[fmt::format("/{}/{}", method->service()->full_name(), method->name())] = {method, handler,
                                                                                       needs_admission};
   };
   const auto* records = v1::GetRequest::descriptor()->file()->FindServiceByName("RecordService");
@@ -151,38 +147,25 @@ ApiService::ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder&
            {"GetTransaction", &ApiService::handle_get_transaction},
            {"GetRoutes", &ApiService::handle_get_routes},
        }) {
-    add_route(records->FindMethodByName(name), handler, wire::ROLE_READER,
-              handler != &ApiService::handle_get_routes);
+    add_route(records->FindMethodByName(name), handler, handler != &ApiService::handle_get_routes);
   }
   const auto* restore = v1::PutOutcomesRequest::descriptor()->file()->FindServiceByName("RestoreService");
-  add_route(restore->FindMethodByName("PutOutcomes"), &ApiService::handle_put_outcomes, wire::ROLE_ADMIN,
-            true);
+  add_route(restore->FindMethodByName("PutOutcomes"), &ApiService::handle_put_outcomes, true);
   const auto* monitor = v1::GetStatisticsRequest::descriptor()->file()->FindServiceByName("MonitorService");
-  add_route(monitor->FindMethodByName("GetStatistics"), &ApiService::handle_get_statistics, wire::ROLE_READER,
-            false);
+  add_route(monitor->FindMethodByName("GetStatistics"), &ApiService::handle_get_statistics, false);
   const auto* admin = v1::GetStatusRequest::descriptor()->file()->FindServiceByName("AdminService");
   for (int index = 0; index < admin->method_count(); ++index) {
-    const std::string& name = admin->method(index)->name();
-    add_route(
-        admin->method(index), &ApiService::handle_admin_call,
-        is_read_only_admin_method(name) || name == "AuditTransfer" ? wire::ROLE_READER : wire::ROLE_ADMIN,
-        false);
+    add_route(admin->method(index), &ApiService::handle_admin_call, false);
   }
   // Backups go on without a controller.
   routes_.at("/twinstore.v1.AdminService/ListRestores").handler = &ApiService::handle_list_restores;
-  for (const char* method :
-       {"RecordService/Get", "RecordService/Commit", "RecordService/Scan", "RecordService/GetTransaction",
-        "RecordService/ReadChanges", "RecordService/GetRoutes", "AdminService/AuditTransfer",
-        "MonitorService/GetStatistics", "AdminService/GetStatus"}) {
-    routes_.at(fmt::format("/twinstore.v1.{}", method)).allows_prefixes = true;
-  }
 }
 
 tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_request(const HttpRequest& head) {
   const std::string_view path = std::string_view(head.target).substr(0, head.target.find('?'));
   const auto route = routes_.find(absl::string_view(path.data(), path.size()));
   if (route == routes_.end()) {
-    if (path == "/metrics") return accept_metrics_request(head);
+    if (path == kMetricsPath) return accept_metrics_request(head);
     HttpResponse page = serve_page(head, path);
     if (page.status != 200) return tl::unexpected(std::move(page));
     BodyHandler send_page = [page = std::move(page)](const std::string&, const HttpResponder& respond) {
@@ -228,6 +211,7 @@ void ApiService::start_call(Handler handler, const CallPointer& call, std::strin
 
 void ApiService::run_handler(Handler handler, const CallPointer& call, RpcCall::Message& request,
                              bool is_map_confirmed) {
+  if (call->ticket && read_log_.is_enabled()) call->logged_read = describe_read(request);
   const Result<> started = (this->*handler)(*call, request);
   if (started) return;
   if (is_map_confirmed || !started.error().depends_on_map) return call->send_error(started.error());
@@ -268,8 +252,8 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_metrics_
   if (head.method != "GET") return tl::unexpected(make_method_refusal(head, "GET"));
   const auto credential = authenticate(head.headers);
   if (!credential) return refuse_request(head, credential.error());
-  if (has_prefixes(**credential))
-    return tl::unexpected(make_error_response(make_prefix_refusal(**credential, "/metrics")));
+  if (const Result<> allowed = check_access(**credential, kMetricsPath); !allowed)
+    return tl::unexpected(make_error_response(allowed.error()));
   return [this](const std::string&, HttpResponder respond) {
     wire::AdminCall call;
     call.set_method("GetStatus");
@@ -292,20 +276,25 @@ HandlerLoad ApiService::get_load() const {
 }
 
 // Answers the paths that need no token.
-HttpResponse ApiService::serve_page(const HttpRequest& head, std::string_view path) const {
+HttpResponse ApiService::serve_page(const HttpRequest& head, std::string_view path) {
   std::optional<HttpResponse> file = find_dashboard_file(path);
-  if (!file && path != kHealthPath) {
+  if (!file && path != kHealthPath && path != kReadinessPath) {
     return make_http_refusal(404,
                              {ErrorCode::kUnimplemented, fmt::format("unknown path {}", quote_text(path))});
   }
-  if (head.method != "GET") return make_method_refusal(head, "GET");
+  if (head.method != "GET" && head.method != "HEAD") return make_method_refusal(head, "GET, HEAD");
   if (file) return std::move(*file);
-  const char* problem = backend_.is_suspended() ? "suspended\n" : nullptr;
-  if (problem == nullptr && backend_.is_slow()) problem = "slow\n";
-  if (backend_.get_map().get_revision() == 0) problem = "waiting for the cluster map\n";
-  return {.status = problem == nullptr ? 200 : 503,
+  std::optional<std::string> obstacle;
+  if (backend_.get_map().get_revision() == 0) {
+    obstacle = "waiting for the cluster map";
+  } else if (backend_.is_suspended() || backend_.is_slow()) {
+    obstacle = backend_.is_suspended() ? "suspended" : "slow";
+  } else if (path == kReadinessPath) {
+    obstacle = backend_.find_service_obstacle();
+  }
+  return {.status = obstacle ? 503 : 200,
           .headers = {{"content-type", "text/plain; charset=utf-8"}},
-          .body = problem == nullptr ? "ok\n" : problem};
+          .body = obstacle.value_or("ok") + '\n'};
 }
 
 // Every decision that is made from the headers, before the body is buffered.
@@ -313,11 +302,8 @@ Result<ApiService::CallPointer> ApiService::parse_call(const HttpRequest& head, 
                                                        Codec codec) {
   auto credential = authenticate(head.headers);
   if (!credential) return tl::unexpected(std::move(credential.error()));
-  if (auto allowed = check_role(**credential, route.required_role, route.method->name()); !allowed) {
+  if (auto allowed = check_access(**credential, route.method->name()); !allowed)
     return tl::unexpected(std::move(allowed.error()));
-  }
-  if (has_prefixes(**credential) && !route.allows_prefixes)
-    return tl::unexpected(make_prefix_refusal(**credential, route.method->name()));
   if (auto valid = check_protocol_headers(head.headers); !valid)
     return tl::unexpected(std::move(valid.error()));
   const Result<WorkClass> priority = resolve_priority(head.headers, **credential);
@@ -326,8 +312,7 @@ Result<ApiService::CallPointer> ApiService::parse_call(const HttpRequest& head, 
   if (!timeout) return tl::unexpected(timeout.error());
   const Time deadline = runtime_.now() + *timeout - get_reply_margin(*priority, *timeout);
   RequestContext context{*priority, deadline, &(*credential)->prefixes()};
-  context.is_read_only = (*credential)->role() == wire::ROLE_READER ||
-                         (has_prefixes(**credential) && (*credential)->prefixes().empty());
+  context.is_read_only = !can_write(**credential);
   return admit_call(
       head, route,
       std::make_shared<RpcCall>(runtime_, memory_, *route.method, codec, context, std::move(*credential)));
@@ -357,13 +342,14 @@ Result<ApiService::CallPointer> ApiService::admit_call(const HttpRequest& head, 
 
 template <typename Response>
 Completion<Response> ApiService::make_logged_completion(RpcCall& call) {
-  if (!read_log_.is_enabled()) return call.make_completion<Response>();
+  if (!call.logged_read) return call.make_completion<Response>();
   return [this, call = call.shared_from_this()](Result<Response> result) {
-    DisclosedKeys disclosed = result ? list_disclosed_keys(*result) : DisclosedKeys();
-    if (disclosed.keys.empty()) return call->make_completion<Response>()(std::move(result));
+    LoggedRead read = std::move(*call->logged_read);
+    if (result) add_disclosed_keys(*result, read);
+    if (!result || read.is_blind_write()) return call->make_completion<Response>()(std::move(result));
     if (const Result<> reserved = call->reserve_reply(result->ByteSizeLong()); !reserved)
       return call->send_error(reserved.error());
-    read_log_.add_entry(call->credential->name(), call->method.name(), std::move(disclosed),
+    read_log_.add_entry(call->credential->name(), call->method.name(), std::move(read),
                         call->context.deadline, [call, result = std::move(result)](Result<> logged) mutable {
                           if (logged) return call->make_completion<Response>()(std::move(result));
                           if (call->has_effects) logged.error().code = ErrorCode::kUnknown;
@@ -409,9 +395,7 @@ Result<> ApiService::handle_commit(RpcCall& call, RpcCall::Message& message) {
   auto& request = static_cast<v1::CommitRequest&>(message);
   if (auto valid = validate_request(request, backend_.get_map()); !valid) return valid;
   if (request.mutations_size() > 0) {
-    if (auto allowed = check_role(*call.credential, wire::ROLE_WRITER, "a Commit with mutations"); !allowed) {
-      return allowed;
-    }
+    if (auto allowed = check_access(*call.credential, kWriteOperation); !allowed) return allowed;
   }
   if (auto allowed = check_scope(*call.credential, request); !allowed) return allowed;
   // All of such a token's requests under one id meet in the keyspace that it writes.
@@ -482,7 +466,7 @@ Result<> ApiService::handle_put_outcomes(RpcCall& call, RpcCall::Message& messag
 Result<> ApiService::handle_get_routes(RpcCall& call, RpcCall::Message& /*message*/) {
   if (owners_.revision() != backend_.get_map().get_revision()) owners_ = list_owners(backend_.get_map());
   auto routes = std::make_shared<v1::GetRoutesResponse>(owners_);
-  if (!check_role(*call.credential, wire::ROLE_WRITER, "a write")) {
+  if (!can_write(*call.credential)) {
     routes->mutable_write_scope();
   } else if (has_prefixes(*call.credential)) {
     *routes->mutable_write_scope()->mutable_prefixes() = call.credential->prefixes();
@@ -527,6 +511,13 @@ Result<> ApiService::handle_admin_call(RpcCall& call, RpcCall::Message& message)
 }
 
 void ApiService::send_admin_reply(const CallPointer& call, std::string reply) {
+  if (call->method.name() == "ListEvents") {
+    auto events = std::make_shared<v1::ListEventsResponse>();
+    if (!events->ParseFromString(reply))
+      return call->send_error({ErrorCode::kInternal, "the controller's events are malformed"});
+    redact_events(*call->credential, *events);
+    return call->send_message(std::move(events));
+  }
   v1::ChangeResponse change;
   if (call->method.name() != "CreateToken" || !change.ParseFromString(reply))
     return call->send_serialized_message(std::move(reply));

@@ -40,14 +40,11 @@ class ApiService : public HttpHandler {
   struct Route {
     const google::protobuf::MethodDescriptor* method = nullptr;
     Handler handler = nullptr;
-    wire::Role required_role = wire::ROLE_ADMIN;
     // Administration, monitoring and routing calls are never shed.
     bool needs_admission = false;
-    // The handler enforces a token's prefixes, or the method discloses no key.
-    bool allows_prefixes = false;
   };
 
-  [[nodiscard]] HttpResponse serve_page(const HttpRequest& head, std::string_view path) const;
+  HttpResponse serve_page(const HttpRequest& head, std::string_view path);
   tl::expected<BodyHandler, HttpResponse> accept_metrics_request(const HttpRequest& head);
   // An unknown token is refused only once the map is confirmed.
   tl::expected<BodyHandler, HttpResponse> refuse_request(const HttpRequest& head, const Error& error);
@@ -57,7 +54,7 @@ class ApiService : public HttpHandler {
   void run_handler(Handler handler, const CallPointer& call, RpcCall::Message& request,
                    bool is_map_confirmed);
   Result<std::shared_ptr<const Credential>> authenticate(const HttpHeaders& headers);
-  // Answers `call` once the read log has the keys that the reply discloses.
+  // Answers `call` once the read log has its request, and the keys that the reply discloses.
   template <typename Response>
   Completion<Response> make_logged_completion(RpcCall& call);
   Completion<v1::CommitResponse> make_outcome_completion(RpcCall& call);

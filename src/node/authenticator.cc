@@ -1,6 +1,5 @@
 #include "node/authenticator.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 #include <algorithm>
@@ -11,13 +10,6 @@
 #include "common/utc_time.h"
 
 namespace twinstore {
-namespace {
-
-std::string get_role_name(wire::Role role) {
-  return absl::AsciiStrToLower(wire::Role_Name(role).substr(std::string_view("ROLE_").size()));
-}
-
-}  // namespace
 
 Result<std::shared_ptr<const Credential>> Authenticator::authenticate(const HttpHeaders& headers,
                                                                       const ClusterMap& map,
@@ -51,12 +43,6 @@ Result<std::shared_ptr<const Credential>> Authenticator::authenticate(const Http
                       quote_text(found->second->name()), format_utc_time(expiry_seconds));
   }
   return found->second;
-}
-
-Result<> check_role(const Credential& credential, wire::Role required_role, std::string_view operation) {
-  if (credential.role() >= required_role && wire::Role_IsValid(credential.role())) return {};
-  return make_error(ErrorCode::kPermissionDenied, "{} needs the {} role, which token {} does not have",
-                    operation, get_role_name(required_role), quote_text(credential.name()));
 }
 
 Result<WorkClass> resolve_priority(const HttpHeaders& headers, const Credential& credential) {

@@ -26,9 +26,6 @@ class Authenticator {
   absl::flat_hash_map<std::string, std::shared_ptr<const Credential>> credentials_;
 };
 
-// Fails with kPermissionDenied unless `credential` has `required_role` or a higher one.
-Result<> check_role(const Credential& credential, wire::Role required_role, std::string_view operation);
-
 // The class in the Twinstore-Priority header, by default the highest that `credential` may claim.
 Result<WorkClass> resolve_priority(const HttpHeaders& headers, const Credential& credential);
 

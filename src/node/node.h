@@ -12,6 +12,7 @@
 #include "node/change_coordinator.h"
 #include "node/change_server.h"
 #include "node/pause_tracker.h"
+#include "node/readiness.h"
 #include "node/restore_guard.h"
 #include "node/space_guard.h"
 #include "node/statistics_collector.h"
@@ -54,6 +55,7 @@ class Node final : public PeerHandler, private RecordBackend {
  private:
   [[nodiscard]] bool is_suspended() const override;
   [[nodiscard]] bool is_slow() const override;
+  std::optional<std::string> find_service_obstacle() override { return readiness_.find_obstacle(); }
   [[nodiscard]] bool is_map_recent() override;
   void confirm_map(RequestContext context, Completion<> done) override;
   void wait_for_map_propagation(RequestContext context, Revision revision, Completion<> done) override;
@@ -115,6 +117,7 @@ class Node final : public PeerHandler, private RecordBackend {
   ChangeCoordinator changes_{context_};
   ReplicaScrubber scrubber_;
   ServiceMonitor service_{context_, volumes_, admission_};
+  Readiness readiness_{runtime_, context_.map, leases_};
   StatisticsCollector statistics_;
   AdminForwarder admin_forwarder_;
   ApiService api_service_;

@@ -20,50 +20,67 @@ tl::unexpected<Error> make_timeout_error() {
 }
 
 template <typename Entries>
-void add_keys(DisclosedKeys& disclosed, const Entries& entries) {
-  for (const auto& entry : entries) disclosed.keys.push_back(entry.key());
+void add_keys(const Entries& entries, LoggedRead& read) {
+  for (const auto& entry : entries) read.keys.push_back(entry.key());
+}
+
+template <typename Entries, typename GetKey>
+void add_page(const Entries& entries, const GetKey& get_key, LoggedRead& read) {
+  if (entries.size() <= kMaxListedPageCount) {
+    std::ranges::transform(entries, std::back_inserter(read.keys), get_key);
+    return;
+  }
+  const auto [first, last] = std::ranges::minmax_element(entries, {}, get_key);
+  read.keys = {get_key(*first), get_key(*last)};
+  read.range_count = entries.size();
 }
 
 }  // namespace
 
-DisclosedKeys list_disclosed_keys(const v1::GetResponse& response) {
-  DisclosedKeys disclosed;
-  add_keys(disclosed, response.records());
-  return disclosed;
-}
-
-DisclosedKeys list_disclosed_keys(const v1::ScanResponse& response) {
-  const auto& records = response.records();
-  if (records.size() > kMaxListedPageCount)
-    return {{records.begin()->key(), records.rbegin()->key()}, static_cast<size_t>(records.size())};
-  DisclosedKeys disclosed;
-  add_keys(disclosed, records);
-  return disclosed;
-}
-
-DisclosedKeys list_disclosed_keys(const v1::ReadChangesResponse& response) {
-  DisclosedKeys disclosed;
-  const auto get_key = [](const v1::Change& change) -> const std::string& { return change.record().key(); };
-  if (response.changes_size() <= kMaxListedPageCount) {
-    std::ranges::transform(response.changes(), std::back_inserter(disclosed.keys), get_key);
-    return disclosed;
+LoggedRead describe_read(const google::protobuf::Message& request) {
+  LoggedRead read;
+  for (const char* name : {"prefix", "start_key", "end_key", "outcome_keyspace", "transaction_id", "key"}) {
+    const google::protobuf::FieldDescriptor* field = request.GetDescriptor()->FindFieldByName(name);
+    if (field == nullptr) continue;
+    std::string value = request.GetReflection()->GetString(request, field);
+    // An empty prefix asks for all keys.
+    if (!value.empty() || field->name() == "prefix") read.request_fields.emplace_back(name, std::move(value));
   }
-  const auto [first, last] = std::ranges::minmax_element(response.changes(), {}, get_key);
-  return {{get_key(*first), get_key(*last)}, static_cast<size_t>(response.changes_size())};
+  if (const auto* commit = google::protobuf::DynamicCastToGenerated<v1::CommitRequest>(&request)) {
+    read.is_commit = true;
+    add_keys(commit->conditions(), read);
+  }
+  return read;
 }
 
-DisclosedKeys list_disclosed_keys(const v1::CommitResponse& response) {
-  DisclosedKeys disclosed;
-  add_keys(disclosed, response.conflicts());
-  add_keys(disclosed, response.results());
-  return disclosed;
+void add_disclosed_keys(const v1::GetResponse& response, LoggedRead& read) {
+  add_keys(response.records(), read);
+}
+
+void add_disclosed_keys(const v1::ScanResponse& response, LoggedRead& read) {
+  add_page(
+      response.records(), [](const v1::Record& record) -> const std::string& { return record.key(); }, read);
+}
+
+void add_disclosed_keys(const v1::ReadChangesResponse& response, LoggedRead& read) {
+  add_page(
+      response.changes(),
+      [](const v1::Change& change) -> const std::string& { return change.record().key(); }, read);
+}
+
+void add_disclosed_keys(const v1::CommitResponse& response, LoggedRead& read) {
+  add_keys(response.conflicts(), read);
+  add_keys(response.results(), read);
+  std::ranges::sort(read.keys);
+  read.keys.erase(std::ranges::unique(read.keys).begin(), read.keys.end());
 }
 
 std::string ReadLog::format_entry(const Entry& entry) {
   const std::tm time = fmt::gmtime(static_cast<std::time_t>(entry.wall_micros / 1'000'000));
   boost::json::object line{
       {"time", fmt::format("{:%FT%TZ}", time)}, {"token", entry.token_name}, {"method", entry.method}};
-  const auto& [keys, range_count] = entry.keys;
+  const auto& [request_fields, keys, range_count, is_commit] = entry.read;
+  for (const auto& [name, value] : request_fields) line[name] = value;
   if (range_count == 0) {
     line["keys"] = boost::json::array(keys.begin(), keys.end());
   } else {
@@ -72,14 +89,14 @@ std::string ReadLog::format_entry(const Entry& entry) {
   return boost::json::serialize(line) + '\n';
 }
 
-void ReadLog::add_entry(std::string token_name, std::string method, DisclosedKeys keys, Time deadline,
+void ReadLog::add_entry(std::string token_name, std::string method, LoggedRead read, Time deadline,
                         Completion<> done) {
   if (is_hung()) return done(make_timeout_error());
   if (entries_.size() >= kMaxWaitingEntryCount) {
     return done(make_error(ErrorCode::kUnavailable, "{} replies already wait for this node's read log",
                            entries_.size()));
   }
-  entries_.push_back({runtime_.get_wall_micros(), std::move(token_name), std::move(method), std::move(keys)});
+  entries_.push_back({runtime_.get_wall_micros(), std::move(token_name), std::move(method), std::move(read)});
   next_replies_.push_back({deadline, std::move(done)});
   if (!append_start_time_) start_append();
   schedule_timeout_check();

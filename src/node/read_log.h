@@ -10,17 +10,23 @@
 
 namespace twinstore {
 
-// The keys that one reply discloses.
-struct DisclosedKeys {
+// What one call asked for, and the keys that its reply discloses. That a record is absent is an answer too.
+struct LoggedRead {
+  // The request's range or transaction, by field name.
+  std::vector<std::pair<std::string_view, std::string>> request_fields;
   std::vector<std::string> keys;
   // If not 0, `keys` holds only the first and the last of this many.
   size_t range_count = 0;
+  bool is_commit = false;
+
+  [[nodiscard]] bool is_blind_write() const { return is_commit && keys.empty(); }
 };
 
-DisclosedKeys list_disclosed_keys(const v1::GetResponse& response);
-DisclosedKeys list_disclosed_keys(const v1::ScanResponse& response);
-DisclosedKeys list_disclosed_keys(const v1::ReadChangesResponse& response);
-DisclosedKeys list_disclosed_keys(const v1::CommitResponse& response);
+LoggedRead describe_read(const google::protobuf::Message& request);
+void add_disclosed_keys(const v1::GetResponse& response, LoggedRead& read);
+void add_disclosed_keys(const v1::ScanResponse& response, LoggedRead& read);
+void add_disclosed_keys(const v1::ReadChangesResponse& response, LoggedRead& read);
+void add_disclosed_keys(const v1::CommitResponse& response, LoggedRead& read);
 
 // Records which token read which keys, as JSON lines (docs/deployment.md).
 class ReadLog {
@@ -36,7 +42,7 @@ class ReadLog {
   void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
   // `done` runs once the line is appended. It fails with kUnavailable after an error, at `deadline`, and
   // while an append hangs.
-  void add_entry(std::string token_name, std::string method, DisclosedKeys keys, Time deadline,
+  void add_entry(std::string token_name, std::string method, LoggedRead read, Time deadline,
                  Completion<> done);
 
  private:
@@ -44,7 +50,7 @@ class ReadLog {
     uint64_t wall_micros = 0;
     std::string token_name;
     std::string method;
-    DisclosedKeys keys;
+    LoggedRead read;
   };
 
   struct WaitingReply {

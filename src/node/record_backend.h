@@ -28,6 +28,8 @@ class RecordBackend {
   [[nodiscard]] virtual bool is_suspended() const { return false; }
   // A slow node serves every call, and asks clients and load balancers to use another node.
   [[nodiscard]] virtual bool is_slow() const { return false; }
+  // Why counters should use another node, if this one cannot serve most volumes.
+  virtual std::optional<std::string> find_service_obstacle() { return std::nullopt; }
 
   virtual void get(RequestContext context, v1::GetRequest request, Completion<v1::GetResponse> done) = 0;
   virtual void commit(RequestContext context, v1::CommitRequest request,

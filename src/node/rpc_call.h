@@ -8,6 +8,7 @@
 #include "common/message_codec.h"
 #include "common/request_context.h"
 #include "node/authenticator.h"
+#include "node/read_log.h"
 
 namespace twinstore {
 
@@ -60,6 +61,8 @@ class RpcCall : public std::enable_shared_from_this<RpcCall> {
   HttpResponder respond;
   // Whether the call may have changed something, so that its reply cannot be replaced by a refusal.
   bool has_effects = false;
+  // Set if the read log is on. It keeps what was asked, because the handler consumes the request.
+  std::optional<LoggedRead> logged_read;
 
  private:
   void run_work(const Task& work);

@@ -265,6 +265,11 @@ std::vector<NodeId> LeaseTable::get_silent_nodes(Duration timeout) const {
   return nodes;
 }
 
+bool LeaseTable::has_contacted(NodeId node) const {
+  const auto peer = peers_.find(node);
+  return node == node_ || (peer != peers_.end() && peer->second.echo_count > 0);
+}
+
 std::vector<NodeId> LeaseTable::get_uncontacted_nodes() const {
   std::vector<NodeId> nodes;
   for (const auto& [id, info] : map_.get_nodes()) {

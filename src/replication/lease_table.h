@@ -16,12 +16,13 @@ namespace twinstore {
 //
 // A grant at map revision R promises that, until it expires or the holder has applied a later revision,
 // the grantor lets no owner named after R take over a volume from the holder. It is valid only once the
-// holder has applied R, so it never covers a volume that the grantor knows to have moved (C3). A grant states its
-// duration, so the two nodes need not have the same setting.
+// holder has applied R, so it never covers a volume that the grantor knows to have moved (C3). A grant states
+// its duration, so the two nodes need not have the same setting.
 class LeaseTable {
  public:
   // `timing` may change while the table exists.
-  LeaseTable(NodeId node, const Timing& timing, Runtime& runtime, Transport& transport, const ClusterMap& map);
+  LeaseTable(NodeId node, const Timing& timing, Runtime& runtime, Transport& transport,
+             const ClusterMap& map);
 
   // Call once the map is known to be as recent as any that an earlier process of this node applied.
   void enable_grants() { is_granting_ = true; }
@@ -71,6 +72,8 @@ class LeaseTable {
   [[nodiscard]] std::vector<NodeId> get_unreachable_nodes() const {
     return get_silent_nodes(timing_.suspicion_timeout);
   }
+  // Whether `node` has answered a heartbeat of this process.
+  [[nodiscard]] bool has_contacted(NodeId node) const;
   // The nodes that have answered no heartbeat of this process, and are not yet unreachable.
   [[nodiscard]] std::vector<NodeId> get_uncontacted_nodes() const;
   // The nodes that were unreachable recently, and whose round trip is still close to the suspicion timeout.

@@ -37,7 +37,7 @@ class PrometheusServer:
         test.addCleanup(process.kill)
 
     def create_token(self, name: str) -> None:
-        (self.directory / "twinstore-token").write_text(self.test.run_command(f"token create {name} --role reader"))
+        (self.directory / "twinstore-token").write_text(self.test.run_command(f"token create {name} --role monitor"))
 
     def fetch_data(self, path: str) -> dict[str, Any]:
         with urllib.request.urlopen(f"http://{self.address}/api/v1/{path}", timeout=WAIT_TIMEOUT_SECONDS) as response:

@@ -223,13 +223,17 @@ class TokenTest(TokenTestCase):
 class ReadLogTest(TokenTestCase):
     lab_options = '--extra-topology audit.read_log="reads.log"'
 
-    def test_replies_with_records_are_logged_first(self) -> None:
+    def test_reads_are_logged_before_their_replies(self) -> None:
         self.admin.commit([Put(f"north/page/{index:03}", 1) for index in range(101)])
         clerk = self.create_client("clerk", "--role writer")
         clerk.get(['north/"quoted"\n'])
         clerk.search("north/page/", limit=2)
         clerk.search("north/page/", limit=101)
-        clerk.commit([Put("north/a", 1)], {"north/page/007": 0})
+        clerk.search("north/nobody/")
+        clerk.search(start_key="north/x", end_key="north/y")
+        clerk.commit([Put("north/a", 1)], {"north/page/007": 0}, transaction_id="failed")
+        clerk.commit([], {"north/absent": 0}, transaction_id="held")
+        clerk.get_transaction("unknown", "north/a")
         token = clerk.read_changes("north/fed").next_token
         clerk.commit([Put("north/unread", 1), Put("north/fed", 1)])
         next(page for page in clerk.follow_changes("north/fed", token) if page.changes)
@@ -238,10 +242,21 @@ class ReadLogTest(TokenTestCase):
         # A hedged request is logged by each node that answers it.
         expected_entries: list[JsonObject] = [
             {"method": "Get", "keys": ['north/"quoted"\n']},
-            {"method": "Scan", "keys": ["north/page/000", "north/page/001"]},
-            {"method": "Scan", "first_key": "north/page/000", "last_key": "north/page/100", "count": 101},
-            {"method": "ReadChanges", "keys": ["north/fed"]},
-            {"method": "Commit", "keys": ["north/page/007"]},
+            {"method": "Scan", "prefix": "north/page/", "keys": ["north/page/000", "north/page/001"]},
+            {
+                "method": "Scan",
+                "prefix": "north/page/",
+                "first_key": "north/page/000",
+                "last_key": "north/page/100",
+                "count": 101,
+            },
+            {"method": "Scan", "prefix": "north/nobody/", "keys": []},
+            {"method": "Scan", "prefix": "", "start_key": "north/x", "end_key": "north/y", "keys": []},
+            {"method": "ReadChanges", "prefix": "north/fed", "keys": []},
+            {"method": "ReadChanges", "prefix": "north/fed", "keys": ["north/fed"]},
+            {"method": "Commit", "transaction_id": "failed", "keys": ["north/page/007"]},
+            {"method": "Commit", "transaction_id": "held", "keys": ["north/absent"]},
+            {"method": "GetTransaction", "transaction_id": "unknown", "key": "north/a", "keys": []},
         ]
         self.assertEqual(
             {json.dumps(entry | {"time": None}) for entry in entries},
