@@ -16,6 +16,7 @@
 #include "controller/admin_checks.h"
 #include "controller/member_evidence.h"
 #include "controller/revision_planner.h"
+#include "controller/salvage_sources.h"
 #include "controller/volume_planner.h"
 
 namespace twinstore {
@@ -49,13 +50,6 @@ class CopyEvidence {
   // The map does not describe the content of the copies during a salvage.
   [[nodiscard]] bool has_unfinished_salvage() const {
     return volume_.salvage_epoch() > volume_.activated_epoch();
-  }
-
-  // Whether a working disk is known to have a full copy of any epoch.
-  [[nodiscard]] bool has_full_copy() const {
-    return !has_unfinished_salvage() && std::ranges::any_of(get_copy_disks(volume_), [&](DiskId disk) {
-      return get_disk_state(disk) == CopyState::kWorking && get_last_full_epoch(disk) != 0;
-    });
   }
 
   // Working disks whose earlier data may return.
@@ -105,8 +99,9 @@ class CopyEvidence {
     return disks.empty() ? 0 : *disks.begin();
   }
 
-  // Adds a line with `outcome`, and one for each copy.
-  void describe_volume(std::string_view outcome, v1::ChangeResponse& response) const {
+  // Adds a line with `outcome`, and one for each listed copy and each of `sources`.
+  void describe_volume(std::string_view outcome, v1::ChangeResponse& response,
+                       const SalvageSources& sources = {}) const {
     constexpr std::array kStateNames = {"working", "out of service", "lost"};
     const std::string name =
         is_commit_log(volume_.id())
@@ -114,9 +109,14 @@ class CopyEvidence {
             : fmt::format("volume {} ({})", volume_.id(), map_.find_volume_keyspace(volume_.id())->name());
     response.add_evidence(
         fmt::format("{}, last served in epoch {}: {}", name, volume_.activated_epoch(), outcome));
-    for (const DiskId disk : get_copy_disks(volume_)) {
+    std::set<DiskId> disks = get_copy_disks(volume_);
+    for (const auto& [disk, source] : sources) disks.insert(disk);
+    for (const DiskId disk : disks) {
       const Epoch epoch = get_last_full_epoch(disk);
       std::string content = epoch == 0 ? "no full copy" : fmt::format("in sync in epoch {}", epoch);
+      if (const auto source = sources.find(disk);
+          epoch == 0 && source != sources.end() && source->second.complete_seconds)
+        content = fmt::format("a full copy until {} UTC", format_utc_time(*source->second.complete_seconds));
       if (has_unfinished_salvage()) content = "in an unfinished salvage";
       response.add_evidence(fmt::format("  {}: {}, {}{}", map_.get_disk(disk).name(),
                                         kStateNames.at(static_cast<size_t>(get_disk_state(disk))),
@@ -178,46 +178,27 @@ Result<> check_copies_are_available(const ClusterMap& map, const ClusterView& vi
   return {};
 }
 
-// Returns `row` with the copies that former members have retained as stale copies.
-wire::VolumeInfo add_unlisted_copies(const ClusterMap& map, const ClusterView& view, wire::VolumeInfo row) {
-  const std::set<DiskId> listed_disks = get_copy_disks(row);
-  for (const auto& [id, disk] : map.get_disks()) {
-    const wire::DiskInventory::Copy* copy = find_unlisted_copy(view, disk, row);
-    if (copy == nullptr || listed_disks.contains(id) || view.disks[id].condition < DiskCondition::kSuspect)
-      continue;
-    wire::StaleCopy& stale = *row.add_stale();
-    stale.set_disk(id);
-    if (!copy->is_full()) continue;
-    stale.set_last_full_epoch(copy->last_epoch());
-    // The evidence states this time as the start of the possible loss.
-    const uint64_t start_micros = std::max(copy->min_later_version(), map.get_settings().creation_micros());
-    row.set_degraded_since_seconds(std::min(row.degraded_since_seconds(), start_micros / 1'000'000));
-  }
-  return row;
-}
-
-// The working disk that was in sync last; else one with part of the volume; else any.
-DiskId choose_salvage_disk(const ClusterMap& map, const ClusterView& view, const wire::VolumeInfo& volume,
-                           const CopyEvidence& evidence, const std::string& required_name) {
-  const std::set<DiskId> copies = get_copy_disks(volume);
-  std::tuple<Epoch, bool, uint32_t, DiskId> best{};
+// The working disk with the latest base; else one with part of the volume; else any.
+DiskId choose_salvage_disk(const ClusterMap& map, const ClusterView& view, VolumeId volume,
+                           const SalvageSources& sources, const std::string& required_name) {
+  std::tuple<std::optional<uint64_t>, Epoch, bool, uint32_t, DiskId> best{};
   for (const auto& [id, disk] : map.get_disks()) {
     const DiskView& state = view.disks[id];
     if (state.condition != DiskCondition::kUp || state.incarnation != disk.incarnation() ||
         (!required_name.empty() && disk.name() != required_name)) {
       continue;
     }
+    const SalvageSource source = sources.contains(id) ? sources.at(id) : SalvageSource();
     // The hash spreads empty volumes over the disks.
-    best = std::max(best, {evidence.get_last_full_epoch(id), copies.contains(id),
-                           XXH32(&id, sizeof(id), volume.id()), id});
+    best = std::max(best, {source.complete_seconds, source.last_full_epoch, sources.contains(id),
+                           XXH32(&id, sizeof(id), volume), id});
   }
-  return std::get<3>(best);
+  return std::get<4>(best);
 }
 
 // A configuration in one disk group commits nothing. The planner adds members to it.
 wire::VolumeInfo make_salvaged_row(const ClusterMap& map, wire::VolumeInfo row, const CopyEvidence& evidence,
-                                   DiskId disk) {
-  const std::set<DiskId> copies = get_copy_disks(row);
+                                   const SalvageSources& sources, DiskId disk) {
   // The salvage ends in an epoch of its own, which no configuration has.
   const Epoch epoch = row.config().epoch() + 2;
   const bool is_repeated = evidence.has_unfinished_salvage();
@@ -233,9 +214,8 @@ wire::VolumeInfo make_salvaged_row(const ClusterMap& map, wire::VolumeInfo row, 
   }
   row.clear_history();
   row.clear_stale();
-  for (const DiskId other : copies) {
-    if (other != disk && evidence.get_disk_state(other) == CopyState::kWorking)
-      row.add_stale()->set_disk(other);
+  for (const auto& [other, source] : sources) {
+    if (other != disk) row.add_stale()->set_disk(other);
   }
   row.set_salvage_epoch(epoch - 1);
   row.set_salvage_disk(disk);
@@ -248,15 +228,17 @@ wire::VolumeInfo make_salvaged_row(const ClusterMap& map, wire::VolumeInfo row, 
 // `disk_name` is empty, or names the disk that assembles the volume.
 Result<> add_salvage(const ClusterMap& map, const ClusterView& view, const wire::VolumeInfo& volume,
                      const CopyEvidence& evidence, const std::string& disk_name, AdminChange& change) {
-  const DiskId disk = choose_salvage_disk(map, view, volume, evidence, disk_name);
+  const SalvageSources sources = list_salvage_sources(map, view, volume);
+  const DiskId disk = choose_salvage_disk(map, view, volume.id(), sources, disk_name);
   if (disk == 0) {
     return make_error(ErrorCode::kFailedPrecondition, "refused: no disk{} is up",
                       disk_name.empty() ? "" : " named " + quote_text(disk_name));
   }
-  const std::string time = volume.forced_recovery_revision() != 0
-                               ? "THE MAP REVISION THAT `controller recover` CONTINUED"
-                               : format_utc_time(volume.degraded_since_seconds()) + " UTC";
-  const bool has_full_copy = evidence.has_full_copy();
+  std::optional<uint64_t> complete_seconds;
+  for (const auto& [copy, source] : sources)
+    complete_seconds = std::max(complete_seconds, source.complete_seconds);
+  const bool has_full_copy = complete_seconds.has_value();
+  const std::string time = format_utc_time(complete_seconds.value_or(0)) + " UTC";
   const std::string reason =
       evidence.has_unfinished_salvage() ? "no disk is known to have a full copy" : "no disk has a full copy";
   std::string loss = has_full_copy ? fmt::format("WRITES AFTER {} MAY BE LOST", time)
@@ -266,14 +248,14 @@ Result<> add_salvage(const ClusterMap& map, const ClusterView& view, const wire:
                        has_full_copy ? fmt::format("TRANSACTIONS AFTER {}", time)
                                      : reason + ", so THE TRANSACTIONS THAT IT STILL HELD");
   }
-  for (const DiskId copy : get_copy_disks(volume)) {
-    if (is_outvoted(volume, copy) && evidence.get_disk_state(copy) == CopyState::kWorking)
+  for (const auto& [copy, source] : sources) {
+    if (is_outvoted(volume, copy))
       loss += fmt::format("; IT MAY TAKE WRONG RECORDS FROM {}", map.get_disk(copy).name());
   }
   evidence.describe_volume(fmt::format("restarts on {} with everything that the working disks hold; {}",
                                        map.get_disk(disk).name(), loss),
-                           change.response);
-  *change.update.add_volumes() = make_salvaged_row(map, volume, evidence, disk);
+                           change.response, sources);
+  *change.update.add_volumes() = make_salvaged_row(map, volume, evidence, sources, disk);
   return {};
 }
 
@@ -440,9 +422,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
       return make_error(ErrorCode::kFailedPrecondition, "refused: volume {} has a working current copy", id);
     if (auto checked = check_copies_are_available(map, view, *volume, evidence); !checked)
       return tl::unexpected(checked.error());
-    const wire::VolumeInfo row = add_unlisted_copies(map, view, *volume);
-    const CopyEvidence row_evidence(map, view, placement, row);
-    if (auto added = add_salvage(map, view, row, row_evidence, request.disk(), change); !added)
+    if (auto added = add_salvage(map, view, *volume, evidence, request.disk(), change); !added)
       return tl::unexpected(added.error());
   }
   // No volume opens before every commit log serves.

@@ -36,10 +36,19 @@ wire::DiskInventory::Copy make_inventory_entry(HostedVolume& copy) {
   wire::DiskInventory::Copy entry;
   entry.set_volume(replica.get_volume());
   entry.set_last_epoch(replica.get_last().epoch);
-  entry.set_is_full(replica.is_base_usable() && !replica.find_gap_after(replica.get_contiguous_index()) &&
-                    replica.get_last().index >= replica.get_consistent_index());
+  const std::optional<LogRun> gap = replica.find_gap_after(replica.get_contiguous_index());
+  const LogIndex complete_index = gap ? gap->first - 1 : replica.get_last().index;
+  const bool is_consistent = replica.is_base_usable() && complete_index >= replica.get_consistent_index();
+  entry.set_is_full(is_consistent && !gap);
+  entry.set_has_base(is_consistent && complete_index > 0);
   entry.set_min_later_version(replica.get_state_machine().get_min_later_version());
   return entry;
+}
+
+bool is_working_copy(const ClusterMap& map, const wire::VolumeInfo& volume, const wire::Member& member) {
+  const wire::DiskInfo& disk = map.get_disk(member.disk());
+  return is_usable_copy(volume, member) && disk.state() == wire::DISK_STATE_UP &&
+         disk.incarnation() == member.incarnation();
 }
 
 }  // namespace
@@ -106,10 +115,7 @@ bool VolumeHost::has_confirmed_copy(VolumeId volume, Time min_evidence_time) con
   const Time min_send_time = context_.runtime.now() - kMaxConfirmationAge;
   return std::ranges::any_of(row.config().members(), [&](const wire::Member& member) {
     const wire::DiskInfo& disk = context_.map.get_disk(member.disk());
-    if (!is_usable_copy(row, member) || disk.state() != wire::DISK_STATE_UP ||
-        disk.incarnation() != member.incarnation()) {
-      return false;
-    }
+    if (!is_working_copy(context_.map, row, member)) return false;
     return disk.node() == context_.node
                ? disks_.contains(disk.id()) && has_disk_evidence(disk.id(), min_evidence_time)
                : context_.leases.is_disk_confirmed(disk, min_send_time, min_evidence_time);
@@ -341,6 +347,19 @@ Timestamp VolumeHost::compute_required_timestamp_floor() {
   return floor;
 }
 
+void VolumeHost::report_copy_if_waiting(HostedVolume& copy, wire::NodeReport& report) const {
+  const wire::VolumeInfo& row = context_.map.get_volume(get_volume(copy));
+  const auto is_working = [&](const wire::Member& member) {
+    return is_working_copy(context_.map, row, member);
+  };
+  if (std::ranges::any_of(row.config().members(), is_working) ||
+      unlisted_copies_.contains({row.id(), copy.get_disk()}))
+    return;
+  const auto disk = std::ranges::find(*report.mutable_disks(), copy.get_disk(), &wire::DiskReport::id);
+  TWINSTORE_CHECK(disk != report.mutable_disks()->end());
+  *disk->add_waiting_copies() = make_inventory_entry(copy);
+}
+
 void VolumeHost::fill_report(wire::NodeReport& report) {
   for (wire::DiskReport& disk : *report.mutable_disks()) {
     if (disks_.contains(disk.id()) && context_.map.get_disk(disk.id()).inventory_revision() != 0)
@@ -351,6 +370,7 @@ void VolumeHost::fill_report(wire::NodeReport& report) {
     }
   }
   for (HostedVolume* copy : ticks_.get_active_copies()) {
+    report_copy_if_waiting(*copy, report);
     if (auto volume = copy->get_replication().make_report()) *report.add_volumes() = std::move(*volume);
     const size_t blocked_count = count_blocked_transactions(*copy);
     if (blocked_count == 0) continue;

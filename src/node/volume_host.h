@@ -64,6 +64,7 @@ class VolumeHost final : public DiskSet::Listener {
   // Like find_owner(), for an event that may start a timer.
   HostedVolume* activate_owner(VolumeId volume);
   void sweep_copies();
+  void report_copy_if_waiting(HostedVolume& copy, wire::NodeReport& report) const;
   void fill_inventory(DiskId disk, wire::DiskInventory& inventory);
   OwnerContext* find_owner_context(VolumeId volume);
   void handle_scan_read(NodeId sender, const wire::ScanRead& read);

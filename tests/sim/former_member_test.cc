@@ -105,6 +105,20 @@ class FormerMemberTest : public ScenarioTest, public testing::WithParamInterface
     return previous_image;
   }
 
+  // Requires that the salvage restores the earlier copy, and loses nothing from before the time in
+  // `evidence`.
+  void expect_true_loss_start(const std::string& evidence) {
+    constexpr std::string_view kMarker = "WRITES AFTER ";
+    ASSERT_THAT(evidence, testing::HasSubstr(std::string(kMarker)));
+    EXPECT_EQ(read_value().text(), "old");
+    ASSERT_TRUE(wait_until([&] { return get_volume().has_lost_period(); }));
+    const std::string start_time =
+        format_utc_time(std::max(get_volume().lost_period().start_micros(),
+                                 get_cluster().get_map().get_settings().creation_micros()) /
+                        1'000'000);
+    EXPECT_LE(evidence.substr(evidence.find(kMarker) + kMarker.size(), start_time.size()), start_time);
+  }
+
   bool has_former_copy() {
     return get_cluster().get_disk(former_member_).get_visible_cells().find_volume(1) != nullptr;
   }
@@ -333,6 +347,30 @@ TEST_F(StaleCopyTest, AcceptLossWaitsForAStaleCopyBehindAnEmptyMountPoint) {
   for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).wipe();
 }
 
+TEST_F(StaleCopyTest, EvidenceAndSalvageUseARolledBackCopy) {
+  ASSERT_TRUE(put_text("old"));
+  run_for(3s);
+  former_member_ = get_south_member();
+  early_image_ = get_cluster().get_disk(former_member_).get_image();
+  // The map then records a write counter that `early_image_` lacks.
+  ASSERT_TRUE(put_text("later", "north/y"));
+  run_for(15s);
+  const FaultId fetches = drop_messages(Message::kFetch);
+  cut_power({former_member_});
+  run_for(5s);
+  for (const wire::Member& member : get_volume().config().members()) failed_disks_.insert(member.disk());
+  for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).fail();
+  run_for(3s);
+  get_network().remove_fault(fetches);
+  swap_image(former_member_, early_image_);
+  declare_members_lost();
+  ASSERT_TRUE(declare_disk_lost(former_member_));
+  run_for(1s);
+  const std::string evidence = accept_loss().value().evidence(0);
+  for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).wipe();
+  expect_true_loss_start(evidence);
+}
+
 // The members' nodes keep running, and have not yet detected that their disks hang.
 class UndetectedHangTest : public UnregisteredFailureTest {
  protected:
@@ -429,17 +467,7 @@ class RejoinedMemberTest : public UnregisteredFailureTest {
   }
 };
 
-TEST_P(RejoinedMemberTest, SalvageUsesItsEarlierCopy) {
-  salvage_volume();
-  EXPECT_EQ(read_value().text(), "old");
-}
-
-// P44
-TEST_P(RejoinedMemberTest, EvidenceIsExpectedToDenyItsEarlierCopy) {
-  ASSERT_THAT(salvage_volume(), testing::HasSubstr("no disk has a full copy"))
-      << "the bug is fixed: require WRITES AFTER";
-  GTEST_SKIP() << "expected failure: the evidence denies a full copy that the salvage uses";
-}
+TEST_P(RejoinedMemberTest, EvidenceAndSalvageUseItsEarlierCopy) { expect_true_loss_start(salvage_volume()); }
 
 INSTANTIATE_TEST_SUITE_P(Outages, RejoinedMemberTest, testing::Values(Outage::kHang));
 
