@@ -81,6 +81,7 @@ void Disk::heal() {
   used_percent_ = 0;
   hang_start_time_.reset();
   extra_latency_ = {};
+  bytes_per_second_.reset();
   if (store_ != nullptr) store_->resume_blocked_io();
 }
 

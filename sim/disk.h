@@ -70,13 +70,15 @@ class Disk {
   // No I/O completes.
   void hang();
   void slow_down(Duration extra_latency) { extra_latency_ = extra_latency; }
+  // Each sync takes as much longer as its entries need at this rate.
+  void limit_throughput(int64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
   // The disk opens, and fails at its first write.
   void fill() { is_full_ = true; }
   // Changes only the reported usage.
   void set_used_percent(uint32_t percent) { used_percent_ = percent; }
   // Changes only the reported size of `volume`.
   void set_volume_percent(VolumeId volume, uint32_t percent) { volume_percents_[volume] = percent; }
-  // Ends the four faults above.
+  // Ends the faults above.
   void heal();
   // Makes the disk report the size of its log entries and cells, and fail at a sync beyond `capacity_bytes`.
   void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
@@ -123,6 +125,7 @@ class Disk {
   bool has_altered_cell_ = false;
   std::optional<Time> hang_start_time_;
   Duration extra_latency_{};
+  std::optional<int64_t> bytes_per_second_;
 };
 
 }  // namespace twinstore::sim

@@ -57,6 +57,9 @@ class Network {
   // Sees every message when it is sent.
   void add_observer(Observer observer) { observers_.push_back(std::move(observer)); }
 
+  // Messages that are already queued keep their arrival times.
+  void set_link_rate(int64_t bytes_per_second) { options_.link_bytes_per_second = bytes_per_second; }
+
   FaultId add_fault(NetworkFault fault);
   // Has no effect if the fault has already ended.
   void remove_fault(FaultId id);
@@ -89,7 +92,7 @@ class Network {
   void trace_packet(const char* action, const Packet& packet) const;
 
   World& world_;
-  const NetworkOptions options_;
+  NetworkOptions options_;
   std::map<PeerId, std::unique_ptr<Endpoint>> endpoints_;
   std::vector<Observer> observers_;
   std::map<FaultId, ActiveFault> faults_;

@@ -56,7 +56,7 @@ DiskHealth SimulatedStore::get_health() const {
   DiskHealth health{
       .error = error_,
       .write_counter = disk_.image_.write_counter,
-      .sync_latency = options_.sync_latency + disk_.extra_latency_,
+      .sync_latency = options_.sync_latency + disk_.extra_latency_ + transfer_time_,
       .queue_delay = disk_.extra_latency_,
       .used_bytes = disk_.is_full_ ? kCapacityBytes : kCapacityBytes / 100 * disk_.used_percent_,
       .capacity_bytes = kCapacityBytes};
@@ -131,7 +131,12 @@ void SimulatedStore::start_sync() {
                      return is_commit_log(write.volume) == covers_commit_logs;
                    }).size();
   }
-  run_io(options_.sync_latency, [this, write_count] { finish_sync(write_count); });
+  transfer_time_ = {};
+  for (size_t index = 0; disk_.bytes_per_second_ && index < write_count; ++index) {
+    if (const auto* entry = std::get_if<LogEntry>(&log_writes_[index].content))
+      transfer_time_ += Duration(1s) * std::ssize(*entry->payload) / *disk_.bytes_per_second_;
+  }
+  run_io(options_.sync_latency + transfer_time_, [this, write_count] { finish_sync(write_count); });
 }
 
 void SimulatedStore::finish_sync(size_t write_count) {

@@ -99,6 +99,8 @@ class SimulatedStore final : public DiskStore {
 
   std::deque<LogWrite> log_writes_;
   std::optional<Time> sync_start_time_;
+  // What a limit of the throughput has added to the latest sync.
+  Duration transfer_time_{};
   std::optional<Time> probe_start_time_;
   Time evidence_time_;
   // Removals that are not durable yet, by volume.

@@ -17,7 +17,7 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "Data or service is at risk: {{ $labels.code }}" }
       - alert: TwinstoreSiteDown
-        expr: code:finding:max{code=~"SITE_DOWN|SITE_IMPAIRED"}
+        expr: code:finding:max{code=~"SITE_DOWN|SITE_IMPAIRED|MIRRORING_SUSPENDED"}
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "One site serves for both: {{ $labels.code }}" }
@@ -32,7 +32,7 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Redundancy is reduced: {{ $labels.code }}" }
       - alert: TwinstoreNotice
-        expr: code:finding:max{code!~"SITE_DOWN|SITE_IMPAIRED"} == 1
+        expr: code:finding:max{code!~"SITE_DOWN|SITE_IMPAIRED|MIRRORING_SUSPENDED"} == 1
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "Hardware or capacity needs attention: {{ $labels.code }}" }

@@ -88,6 +88,7 @@ class Drill {
   // Promises that no volume has changed its epoch, as each eviction and each change of owner does.
   void report_unchanged_epochs(std::string promise, const v1::GetStatusResponse& before);
   void report_figure(const std::string& name, double value) { report_.figures[name] = value; }
+  [[nodiscard]] double get_figure(const std::string& name) const { return report_.figures.at(name); }
 
   // The final read-back uses only the nodes of `site`.
   void set_read_back_site(std::string site) { read_back_site_ = std::move(site); }

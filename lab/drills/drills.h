@@ -36,6 +36,7 @@ DrillDefinition define_retry_storm_drill();
 DrillDefinition define_report_totals_drill();
 DrillDefinition define_slow_disk_drill();
 DrillDefinition define_slow_node_drill();
+DrillDefinition define_sick_site_drill();
 DrillDefinition define_silent_loss_drill();
 
 void add_drill_command(CLI::App& app);

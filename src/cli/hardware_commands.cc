@@ -1,4 +1,4 @@
-// The commands that add, remove, replace and suspend disks and nodes, and those of guided recovery.
+// The commands that add, remove, replace and suspend disks, nodes and sites, and those of guided recovery.
 
 #include "cli/change_command.h"
 #include "cli/path_argument.h"
@@ -62,13 +62,16 @@ void add_addition_command(CLI::App& group, bool is_new_node) {
 
 // Adds a command whose only argument is the name that `get_name` stores in `request`.
 template <typename Request>
-void add_named_command(CLI::App& group, const char* name, const char* description, const char* method,
-                       std::string* (Request::*get_name)(), Request request = {}) {
+std::pair<CLI::App*, std::shared_ptr<Request>> add_named_command(CLI::App& group, const char* name,
+                                                                 const char* description, const char* method,
+                                                                 std::string* (Request::*get_name)(),
+                                                                 Request request = {}) {
   CLI::App* command = group.add_subcommand(name, description);
   const auto shared_request = std::make_shared<Request>(std::move(request));
   command->add_option("NAME", *((*shared_request).*get_name)(), "The " + group.get_name() + "'s name")
       ->required();
   set_change_action(*command, method, shared_request);
+  return {command, shared_request};
 }
 
 // Without --confirm, the command only prints the evidence and the code that confirms it.
@@ -133,7 +136,16 @@ void add_hardware_commands(CLI::App& app) {
   v1::SetSuspendedRequest suspension;
   add_named_command(node, "resume", "End a suspension", "SetSuspended",
                     &v1::SetSuspendedRequest::mutable_node, suspension);
+  CLI::App& site = get_command_group(app, "site", "Maintain sites");
+  const auto [resume, resumption] =
+      add_named_command(site, "resume", "Resume mirroring to a site, once it has kept up on trial",
+                        "SetSuspended", &v1::SetSuspendedRequest::mutable_site, suspension);
+  resume->add_flag_callback(
+      "--skip-trial", [request = resumption] { request->set_skip_trial(true); },
+      "Let commits wait for the site at once");
   suspension.set_is_suspended(true);
+  add_named_command(site, "suspend", "Stop mirroring to a site; the other site serves alone", "SetSuspended",
+                    &v1::SetSuspendedRequest::mutable_site, suspension);
   add_named_command(node, "suspend", "Take a node out of every write set, before a restart", "SetSuspended",
                     &v1::SetSuspendedRequest::mutable_node, suspension);
   add_loss_commands(disk, get_command_group(app, "volume", "Show volumes and their copies"));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/counter_service.h"
+#include "cluster/site_condition.h"
 
 namespace twinstore {
 namespace {
@@ -256,13 +257,21 @@ void add_component_findings(v1::GetStatusResponse& status) {
                 "Nodes of both sites run, and the link between the sites is down",
                 "Restore the link. Catch-up and failback are automatic.");
   }
+  const auto list_sites = [&](v1::ComponentState state) {
+    return list_names(status.sites(), [&](const v1::SiteStatus& site) {
+      return site.state() == state && !site.has_mirroring_suspension();
+    });
+  };
+  for (const v1::SiteStatus& site : status.sites()) {
+    if (site.has_mirroring_suspension()) *status.add_findings() = make_suspension_finding(site);
+  }
   add_name_finding(status, "SITE_DOWN", v1::HEALTH_OK, "Sites with no disk in service",
                    "Restore the site's power, link or disks, and start its processes. Catch-up and failback "
                    "are automatic.",
-                   list_names_in_state(status.sites(), v1::COMPONENT_STATE_DOWN));
+                   list_sites(v1::COMPONENT_STATE_DOWN));
   add_name_finding(status, "SITE_IMPAIRED", v1::HEALTH_OK, "Sites without half of their disk groups",
                    "Restore or replace the disks. Failback is automatic.",
-                   list_names_in_state(status.sites(), v1::COMPONENT_STATE_IMPAIRED));
+                   list_sites(v1::COMPONENT_STATE_IMPAIRED));
   add_name_finding(status, "NODES_DOWN", v1::HEALTH_OK, "Nodes down or cut off",
                    "Start them, or restore their network.",
                    list_names_in_state(status.nodes(), v1::COMPONENT_STATE_DOWN));
@@ -363,6 +372,7 @@ std::string get_disk_action(const StatusEvidence& evidence, const wire::DiskInfo
   if (std::ranges::any_of(evidence.node_reports.at(row.node())->disks(), is_refused))
     return kRefusedDiskAction;
   if (row.is_suspended()) return fmt::format("Run `twinstore node resume {}`.", disk.node());
+  if (row.state_reason() == kSuspendedSiteReason) return "Follow the finding MIRRORING_SUSPENDED.";
   if (disk.state() != v1::COMPONENT_STATE_FAILED) {
     return fmt::format(
         "Check the disk's free space and the kernel log of {}. A disk that recovers is used again by itself. "

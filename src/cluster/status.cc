@@ -9,6 +9,7 @@
 #include "cluster/outvoted_copy.h"
 #include "cluster/placement.h"
 #include "cluster/settings_status.h"
+#include "cluster/site_condition.h"
 #include "cluster/site_readiness.h"
 #include "common/text.h"
 
@@ -413,7 +414,10 @@ class StatusBuilder {
     const bool has_unknown_disk = status.unknown_disk_count() > 0;
     if (!has_unknown_disk)
       status.set_has_rebuild_room(has_rebuild_room(up_group_capacities, status.used_bytes()));
-    if (!is_site_impaired(up_group_capacities.size(), groups.size())) {
+    const wire::MirroringSuspension* suspension = find_suspension(map_, site);
+    if (suspension != nullptr) *status.mutable_mirroring_suspension() = describe_suspension(*suspension);
+    const auto is_up = [&](DiskId disk) { return up_disks_.contains(disk); };
+    if (suspension == nullptr && !is_site_impaired(map_, site, is_up)) {
       status.set_state(v1::COMPONENT_STATE_UP);
     } else if (!has_unknown_disk) {
       status.set_state(up_group_capacities.empty() ? v1::COMPONENT_STATE_DOWN : v1::COMPONENT_STATE_IMPAIRED);

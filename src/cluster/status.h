@@ -57,9 +57,6 @@ v1::ComponentState get_reported_state(const wire::DiskReport& report, Incarnatio
 v1::ListEventsResponse list_events(const ClusterMap& map, bool is_map_unconfirmed,
                                    const v1::ListEventsRequest& request);
 
-// Whether a site with `up_count` of `group_count` disk groups working hands over its volumes.
-constexpr bool is_site_impaired(size_t up_count, size_t group_count) { return up_count * 2 <= group_count; }
-
 // "witness" for the witness's site.
 std::string get_site_name(const ClusterMap& map, SiteId site);
 

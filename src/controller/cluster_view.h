@@ -44,6 +44,8 @@ struct DiskView {
   bool is_stable = false;
   // It or its node is slow, so it is on the commit path only where no other disk can replace it.
   bool is_slow = false;
+  // It is evicted because it is hung or slow.
+  bool is_evicted_for_delay = false;
   bool is_filling = false;
   bool is_full = false;
   // Has room for copies that other disks shed.
@@ -62,11 +64,20 @@ struct ClusterView {
   std::set<NodeId> slow_nodes;
   // As slow, but only reported: their peers cannot take their work.
   std::set<NodeId> slow_nodes_on_commit_path;
-  // More than half of the site's nodes are dead or cut off.
+  // The suspension that the next revision records.
+  std::optional<wire::MirroringSuspension> suspension;
+  // The site on trial is behind with the writes that it has, so it gets no further volumes.
+  bool is_trial_paused = false;
+  // More than half of the site's nodes are dead, cut off or without a working disk, or it is suspended.
   std::array<bool, 2> is_site_lost{};
+  // The site owns only what the other one cannot.
   std::array<bool, 2> is_site_impaired{};
   // A disk of the site has failed or is down for long, so the others hold its copies.
   std::array<bool, 2> has_lost_disk{};
+
+  [[nodiscard]] bool is_on_trial(SiteId site) const {
+    return suspension && suspension->site() == site && suspension->is_on_trial();
+  }
 };
 
 inline wire::DiskState get_disk_state(DiskCondition condition) {

@@ -9,7 +9,6 @@ namespace twinstore {
 namespace {
 
 // journal/decisions/failure-detection.md explains these values.
-constexpr int kPeerLatencyFactor = 8;
 constexpr Duration kMinSlowLatency = 30ms;
 // An SSD that turns 100 times slower stays below kMinSlowLatency, so a larger factor has a lower floor.
 constexpr int kFastPeerLatencyFactor = 20;
@@ -31,8 +30,6 @@ constexpr int kHangLatencyFactor = 16;
 constexpr uint64_t kHangUnitBytes = 256 << 10;
 // A stall this long is a hang if any peer works.
 constexpr Duration kMaxStall = 5s;
-// A write passes through several threads, and each may pause for as long as the event loop did.
-constexpr int kPauseFactor = 3;
 // No disk's size of writes excuses a lower throughput.
 constexpr double kMinBytesPerSecond = 1e6;
 // A disk may take this many times as long as its work would take a peer. A single write varies more.
@@ -103,11 +100,11 @@ Duration get_busy_latency(const DiskSample& sample, const DiskSpeed& peer) {
 Duration get_slow_limit(const DiskSample& sample, const DiskSpeed& site, const DiskSpeed& remote,
                         bool has_site_peer) {
   const Duration cross_site_limit = remote.latency > 0ns
-                                        ? std::max({kMinSlowSiteLatency, kPeerLatencyFactor * remote.latency,
+                                        ? std::max({kMinSlowSiteLatency, kPeerDelayFactor * remote.latency,
                                                     get_busy_latency(sample, remote)})
                                         : Duration::max();
   if (!has_site_peer) return cross_site_limit;
-  const Duration site_limit = std::min(std::max(kMinSlowLatency, kPeerLatencyFactor * site.latency),
+  const Duration site_limit = std::min(std::max(kMinSlowLatency, kPeerDelayFactor * site.latency),
                                        std::max(kMinSlowFastLatency, kFastPeerLatencyFactor * site.latency));
   return std::min(std::max(site_limit, get_busy_latency(sample, site)), cross_site_limit);
 }
@@ -176,7 +173,7 @@ Duration DiskMonitor::get_excused_latency(const DiskSample& sample,
   // The node's other disks suffer the same pauses.
   return sibling_latencies.empty()
              ? pause_latency
-             : std::min(pause_latency, kPeerLatencyFactor * select_lower_median(sibling_latencies));
+             : std::min(pause_latency, kPeerDelayFactor * select_lower_median(sibling_latencies));
 }
 
 // The reported latency is a moving average that only syncs update, and an evicted disk gets none. So a
@@ -240,9 +237,8 @@ void DiskMonitor::update_io_stall(DiskHistory& disk, const DiskSample& sample,
 // The disk's fastest probe is compared with its peers' slowest, so the first disk to measure a shared
 // slowdown is not slow. Probes continue after an eviction.
 void DiskMonitor::update_read_slowness(DiskHistory& disk, const DiskSample& sample, Duration site_latency) {
-  const Duration limit =
-      std::max({kMinSlowLatency, kHangLatencyFactor * site_latency, kPeerLatencyFactor * get_latency(sample),
-                kPauseFactor * sample.max_pause});
+  const Duration limit = std::max({kMinSlowLatency, kHangLatencyFactor * site_latency,
+                                   kPeerDelayFactor * get_latency(sample), kPauseFactor * sample.max_pause});
   const std::chrono::microseconds latency(disk.has_slow_reads ? sample.report->max_read_latency_us()
                                                               : sample.report->min_read_latency_us());
   disk.has_slow_reads = latency >= limit;

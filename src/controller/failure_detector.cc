@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/disk_history.h"
+#include "cluster/site_condition.h"
 #include "cluster/status.h"
 #include "common/check.h"
 #include "controller/reachability_graph.h"
@@ -46,19 +47,20 @@ void suspect_full_disks(const ClusterMap& map, ClusterView& view) {
 
 void assess_sites(const ClusterMap& map, const Reachability& reachability, ClusterView& view) {
   for (const SiteId site : {0U, 1U}) {
-    std::set<NodeId> nodes;
-    std::map<std::string_view, bool> groups;
+    std::map<NodeId, bool> nodes;
     for (const auto& [id, disk] : map.get_disks()) {
       // Hardware that was added to the map and has never started is not a failure.
       if (map.get_disk_site(id) != site || view.disks[id].incarnation == 0) continue;
-      nodes.insert(disk.node());
-      groups[disk.group()] |= view.disks[id].condition == DiskCondition::kUp;
+      nodes[disk.node()] |=
+          reachability.connected.contains(disk.node()) && view.disks[id].condition != DiskCondition::kFailed;
     }
-    const size_t connected_count =
-        std::ranges::count_if(nodes, [&](NodeId node) { return reachability.connected.contains(node); });
-    view.is_site_lost[site] = nodes.empty() || 2 * connected_count < nodes.size();
-    const size_t up_count = std::ranges::count_if(groups, [](const auto& group) { return group.second; });
-    view.is_site_impaired[site] = is_site_impaired(up_count, groups.size());
+    const size_t working_count = std::ranges::count_if(nodes, [](const auto& node) { return node.second; });
+    const bool is_suspended = view.suspension && view.suspension->site() == site;
+    view.is_site_lost[site] =
+        nodes.empty() || 2 * working_count < nodes.size() || (is_suspended && !view.is_on_trial(site));
+    view.is_site_impaired[site] = is_suspended || is_site_impaired(map, site, [&](DiskId disk) {
+                                    return view.disks[disk].condition == DiskCondition::kUp;
+                                  });
   }
 }
 
@@ -100,13 +102,14 @@ void FailureDetector::assess_disk(const wire::DiskInfo& disk, const Reachability
     set_condition(DiskCondition::kDown, "not open");
   } else if (monitor_.is_hung(disk.id())) {
     set_condition(DiskCondition::kDown, "hung");
+    view.is_evicted_for_delay = true;
   } else if (!is_connected) {
     set_condition(DiskCondition::kCutOff, "its site is cut off");
   } else if (disk.is_suspended()) {
     set_condition(DiskCondition::kSuspect, "suspended");
   } else if (monitor_.is_slow(disk.id())) {
     set_condition(DiskCondition::kSuspect, kSlowDiskReason);
-    view.is_slow = true;
+    view.is_slow = view.is_evicted_for_delay = true;
   } else {
     set_condition(DiskCondition::kUp, "");
   }
@@ -134,7 +137,7 @@ void FailureDetector::apply_timers(const wire::DiskInfo& disk, Time now, DiskVie
   DiskHistory& history =
       histories_.try_emplace(disk.id(), DiskHistory{.is_up = is_up, .change_time = now}).first->second;
   if (history.is_up != is_up) {
-    if (!is_up) {
+    if (!is_up && disk.state_reason() != kSuspendedSiteReason) {
       const int64_t forgiven_count =
           std::min<int64_t>((now - history.change_time) / kFlapDecayPeriod, history.flap_count);
       history.flap_count = std::min(kMaxFlapCount, history.flap_count - static_cast<int>(forgiven_count) + 1);
@@ -154,6 +157,19 @@ void FailureDetector::apply_timers(const wire::DiskInfo& disk, Time now, DiskVie
     view.is_slow |= disk.state_reason() == kSlowDiskReason;
     view.reason = disk.state_reason() == kSlowDiskReason ? kSlowDiskReason : "flapping";
   }
+}
+
+void FailureDetector::apply_suspension(const ClusterMap& map, const wire::DiskInfo& disk, Time now,
+                                       ClusterView& cluster) const {
+  DiskView& view = cluster.disks[disk.id()];
+  const SiteId site = map.get_disk_site(disk.id());
+  if (cluster.suspension && cluster.suspension->site() == site && !cluster.is_on_trial(site) &&
+      view.condition >= DiskCondition::kSuspect) {
+    view.condition = DiskCondition::kSuspect;
+    view.reason = kSuspendedSiteReason;
+  }
+  const DiskHistory& history = histories_.at(disk.id());
+  const bool is_up = history.is_up;
   const bool is_out = view.condition != DiskCondition::kUp;
   view.is_stable = is_up && !is_out && now - history.change_time >= kStablePeriod;
   view.is_expected_back = is_out && view.condition != DiskCondition::kFailed && !disk.is_draining() &&
@@ -210,6 +226,10 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
     view.disks[id].is_slow |= view.slow_nodes.contains(disk.node());
     apply_timers(disk, now, view.disks[id]);
     detect_reset(map, disk, map.get_revision() + 1, view.disks[id]);
+  }
+  sites_.update_suspension(map, reports, now, view);
+  for (const auto& [id, disk] : map.get_disks()) {
+    apply_suspension(map, disk, now, view);
     view.has_lost_disk[map.get_disk_site(id)] |= view.disks[id].condition <= DiskCondition::kFailed &&
                                                  !view.disks[id].is_expected_back && disk.incarnation() != 0;
   }

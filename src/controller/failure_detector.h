@@ -8,6 +8,7 @@
 #include "controller/overload_detector.h"
 #include "controller/reachability.h"
 #include "controller/report_table.h"
+#include "controller/site_monitor.h"
 #include "controller/slow_node_detector.h"
 
 namespace twinstore {
@@ -54,12 +55,15 @@ class FailureDetector {
   void detect_reset(const ClusterMap& map, const wire::DiskInfo& disk, Revision next_revision,
                     DiskView& view);
   void apply_timers(const wire::DiskInfo& disk, Time now, DiskView& view);
+  void apply_suspension(const ClusterMap& map, const wire::DiskInfo& disk, Time now,
+                        ClusterView& cluster) const;
 
   PeerId controller_;
   const Timing& timing_;
   DiskMonitor monitor_;
   OverloadDetector overload_;
   SlowNodeDetector slow_nodes_;
+  SiteMonitor sites_;
   std::map<DiskId, DiskHistory> histories_;
 };
 

@@ -11,6 +11,7 @@
 #include "common/topology.h"
 #include "controller/admin_checks.h"
 #include "controller/member_evidence.h"
+#include "controller/site_suspension.h"
 
 namespace twinstore {
 namespace {
@@ -223,6 +224,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
 
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
                                 const v1::SetSuspendedRequest& request) {
+  if (!request.site().empty()) return plan_site_suspension(map, view, request);
   const Result<std::set<DiskId>> disks = select_disks(map, "node", request.node());
   if (!disks) return tl::unexpected(disks.error());
   const Result<> checked =

@@ -143,6 +143,10 @@ class MemberSelector {
 
   // Charges the disks that join to their nodes' budgets, or charges nothing and returns false.
   bool reserve_joins() {
+    const bool joins_trial = std::ranges::any_of(members_, [&](const Copy& copy) {
+      return !copy.is_member && context_.view.is_on_trial(get_slot(copy.disk).site);
+    });
+    if (joins_trial && context_.trial_join_budget == 0) return false;
     if (std::ranges::any_of(members_, [&](const Copy& copy) {
           return !copy.is_member &&
                  context_.join_counts[get_slot(copy.disk).node] >= context_.node_join_budget;
@@ -152,13 +156,17 @@ class MemberSelector {
     for (const Copy& copy : members_) {
       if (!copy.is_member) ++context_.join_counts[get_slot(copy.disk).node];
     }
+    context_.trial_join_budget -= joins_trial ? 1 : 0;
     return true;
   }
 
   void select_sites() {
     members_.clear();
-    for (const SiteId site : {0U, 1U})
+    for (const SiteId site : {0U, 1U}) {
+      // Commits wait only for the members of commit logs.
+      if (is_log() && !is_recovering_ && context_.view.is_on_trial(site)) continue;
       select_site(site, is_log() ? kCommitLogCopiesPerSite : copies_per_site_);
+    }
   }
 
   void select_site(SiteId site, size_t target_count) {

@@ -19,38 +19,6 @@ constexpr size_t kMinFailedSiteNodeCount = 3;
 
 using SiteCounts = std::array<size_t, 2>;
 
-// The site that should win a link cut: one that can commit alone, then current copies, then capacity, then
-// the configured preference.
-SiteId choose_favoured_site(const ClusterMap& map) {
-  const wire::ClusterSettings& settings = map.get_settings();
-  if (settings.has_winner_site()) return settings.winner_site();
-  std::array<size_t, 2> volume_counts{};
-  // No volume can change its owner without every commit log (L15).
-  std::array<size_t, 2> log_counts{};
-  for (const auto& [id, volume] : map.get_all_volumes()) {
-    std::array<bool, 2> has_copy{};
-    for (const wire::Member& member : volume.config().members()) {
-      if (is_usable_copy(volume, member)) has_copy[map.get_disk_site(member.disk())] = true;
-    }
-    for (const SiteId site : {0U, 1U})
-      (is_commit_log(id) ? log_counts : volume_counts)[site] += has_copy[site] ? 1 : 0;
-  }
-  std::array<size_t, 2> disk_counts{};
-  std::array<std::set<std::string_view>, 2> groups;
-  for (const auto& [id, disk] : map.get_disks()) {
-    if (disk.state() != wire::DISK_STATE_UP) continue;
-    ++disk_counts[map.get_disk_site(id)];
-    groups[map.get_disk_site(id)].insert(disk.group());
-  }
-  const auto rank = [&](SiteId site) {
-    const bool is_drained = settings.has_drained_site() && settings.drained_site() == site;
-    const bool can_write = groups[site].size() >= 2 && 2 * volume_counts[site] > map.get_volumes().size();
-    return std::tuple(log_counts[site], can_write, volume_counts[site], !is_drained, disk_counts[site],
-                      settings.preferred_site() == site);
-  };
-  return rank(1) > rank(0) ? 1 : 0;
-}
-
 void add_copy_holders(const ClusterMap& map, ReachabilityGraph& graph) {
   for (const auto& [id, volume] : map.get_all_volumes()) {
     ReachabilityGraph::Holders& holders = graph.copy_holders.emplace_back();
@@ -184,6 +152,36 @@ class CutCollector {
 };
 
 }  // namespace
+
+SiteId choose_favoured_site(const ClusterMap& map) {
+  const wire::ClusterSettings& settings = map.get_settings();
+  if (settings.has_winner_site()) return settings.winner_site();
+  std::array<size_t, 2> volume_counts{};
+  // No volume can change its owner without every commit log (L15).
+  std::array<size_t, 2> log_counts{};
+  for (const auto& [id, volume] : map.get_all_volumes()) {
+    std::array<bool, 2> has_copy{};
+    for (const wire::Member& member : volume.config().members()) {
+      if (is_usable_copy(volume, member)) has_copy[map.get_disk_site(member.disk())] = true;
+    }
+    for (const SiteId site : {0U, 1U})
+      (is_commit_log(id) ? log_counts : volume_counts)[site] += has_copy[site] ? 1 : 0;
+  }
+  std::array<size_t, 2> disk_counts{};
+  std::array<std::set<std::string_view>, 2> groups;
+  for (const auto& [id, disk] : map.get_disks()) {
+    if (disk.state() != wire::DISK_STATE_UP) continue;
+    ++disk_counts[map.get_disk_site(id)];
+    groups[map.get_disk_site(id)].insert(disk.group());
+  }
+  const auto rank = [&](SiteId site) {
+    const bool is_drained = settings.has_drained_site() && settings.drained_site() == site;
+    const bool can_write = groups[site].size() >= 2 && 2 * volume_counts[site] > map.get_volumes().size();
+    return std::tuple(log_counts[site], can_write, volume_counts[site], !is_drained, disk_counts[site],
+                      settings.preferred_site() == site);
+  };
+  return rank(1) > rank(0) ? 1 : 0;
+}
 
 ReachabilityGraph build_reachability_graph(const ClusterMap& map, const ReportTable& reports,
                                            const Timing& timing, Duration eviction_delay, Time now) {

@@ -5,6 +5,7 @@
 
 #include "cluster/health_findings.h"
 #include "cluster/outvoted_copy.h"
+#include "cluster/site_condition.h"
 #include "cluster/status.h"
 #include "common/utc_time.h"
 #include "controller/volume_creation.h"
@@ -18,6 +19,8 @@ constexpr size_t kMoveBatchDivisor = 32;
 constexpr size_t kMinMoveBatchCount = 4;
 // A joining member stalls its volume until it has synced the first entry of the epoch.
 constexpr size_t kNodeJoinBatchCount = 32;
+// A site on trial takes its load in this many batches, so a limit shows before much work waits behind it.
+constexpr size_t kTrialStepCount = 20;
 
 // Collects the rows that an event concerns, so that a revision has one event of each kind.
 class EventBatch {
@@ -132,6 +135,26 @@ size_t count_current_volumes(const ClusterMap& map, const ClusterView& view, Sit
   });
 }
 
+wire::ClusterSettings& edit_settings(const ClusterMap& map, wire::MapUpdate& update) {
+  return update.has_settings() ? *update.mutable_settings() : *update.mutable_settings() = map.get_settings();
+}
+
+void plan_suspension(const ClusterMap& map, const ClusterView& view, wire::MapUpdate& update) {
+  const wire::ClusterSettings& settings = map.get_settings();
+  const wire::MirroringSuspension& current = settings.mirroring_suspension();
+  if (!view.suspension) {
+    if (!settings.has_mirroring_suspension()) return;
+    edit_settings(map, update).clear_mirroring_suspension();
+    add_event(update, "MIRRORING_RESUMED",
+              fmt::format("Mirroring to site {} is resumed", get_site_name(map, current.site())));
+  } else if (view.suspension->SerializeAsString() != current.SerializeAsString()) {
+    *edit_settings(map, update).mutable_mirroring_suspension() = *view.suspension;
+    add_event(update, view.suspension->is_on_trial() ? "MIRRORING_TRIAL" : "MIRRORING_SUSPENDED",
+              format_suspension(get_site_name(map, view.suspension->site()),
+                                describe_suspension(*view.suspension)));
+  }
+}
+
 // Records the winner in the revision that evicts the other site, until that site has caught up (C5).
 void plan_winner(const ClusterMap& map, const ClusterView& view, wire::MapUpdate& update) {
   const wire::ClusterSettings& settings = map.get_settings();
@@ -144,13 +167,13 @@ void plan_winner(const ClusterMap& map, const ClusterView& view, wire::MapUpdate
                                        2 * count_current_volumes(map, view, survivor) <= volume_count)) {
       return;
     }
-    (*update.mutable_settings() = settings).set_winner_site(survivor);
+    edit_settings(map, update).set_winner_site(survivor);
     add_event(update, "WINNER_SET",
-              fmt::format("Site {} is down or cut off; site {} takes over", get_site_name(map, 1 - survivor),
-                          get_site_name(map, survivor)));
+              fmt::format("Site {} is {}; site {} takes over", get_site_name(map, 1 - survivor),
+                          view.suspension ? "suspended" : "down or cut off", get_site_name(map, survivor)));
   } else if (settings.has_winner_site() &&
              count_current_volumes(map, view, 1 - settings.winner_site()) == volume_count) {
-    (*update.mutable_settings() = settings).clear_winner_site();
+    edit_settings(map, update).clear_winner_site();
     add_event(update, "WINNER_CLEARED",
               fmt::format("Site {} has caught up", get_site_name(map, 1 - settings.winner_site())));
   }
@@ -247,6 +270,7 @@ wire::MapUpdate plan_revision(const ClusterMap& map, const ClusterView& view, co
   for (const auto& [id, disk] : map.get_disks())
     plan_disk(map, disk, view.disks[id], options.should_checkpoint, update, events);
   plan_slow_nodes(map, view, update, events);
+  plan_suspension(map, view, update);
   plan_winner(map, view, update);
 
   const size_t budget =
@@ -256,6 +280,7 @@ wire::MapUpdate plan_revision(const ClusterMap& map, const ClusterView& view, co
       options.may_rebalance && (has_overloaded_disk(context, 0) || has_overloaded_disk(context, 1));
   if (options.may_move) {
     context.node_join_budget = kNodeJoinBatchCount;
+    context.trial_join_budget = view.is_trial_paused ? 0 : 1 + map.get_volumes().size() / kTrialStepCount;
     context.deferred_failbacks = list_deferred_failbacks(map, view);
   }
   bool are_logs_serving = true;

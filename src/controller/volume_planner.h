@@ -27,6 +27,8 @@ struct PlanContext {
   bool may_rebalance = false;
   // Volumes that stay with the winner site although they could fail back; ascending.
   std::vector<VolumeId> deferred_failbacks{};
+  // How many more volumes may gain members in the site on trial.
+  size_t trial_join_budget = 0;
   // Includes the changes planned so far.
   SpaceLedger space{map, view};
 };

@@ -200,6 +200,7 @@ void DiskSet::fill_report(wire::NodeReport& report) const {
     disk.set_write_counter(health.write_counter);
     disk.set_stall_us(to_saturated_micros(health.stall));
     disk.set_io_stall_us(to_saturated_micros(health.io_stall));
+    disk.set_queue_delay_us(to_saturated_micros(health.queue_delay));
     disk.set_min_read_latency_us(to_saturated_micros(health.min_read_latency));
     disk.set_max_read_latency_us(to_saturated_micros(health.max_read_latency));
     disk.set_evidence_age_us(to_saturated_micros(health.evidence_age));

@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include "cluster/site_condition.h"
 #include "cluster/timestamp_samples.h"
 #include "common/check.h"
 #include "common/version.h"
@@ -89,7 +90,8 @@ void Node::repeat(Duration interval, void (Node::*method)(), const Lifetime& lif
 }
 
 bool Node::is_suspended() const {
-  if (get_map().get_removed_nodes().contains(options_.id)) return true;
+  if (get_map().get_removed_nodes().contains(options_.id) || must_refuse_clients(get_map(), options_.id))
+    return true;
   return std::ranges::any_of(options_.disks, [&](DiskId id) {
     const wire::DiskInfo* disk = get_map().find_disk(id);
     return disk != nullptr && disk->is_suspended();
@@ -135,6 +137,7 @@ void Node::get(RequestContext context, v1::GetRequest request, Completion<v1::Ge
 
 void Node::commit(RequestContext context, v1::CommitRequest request, Completion<v1::CommitResponse> done) {
   schedule_deadline_tick(context);
+  if (context.priority == WorkClass::kCounter) done = delays_.track_commit(std::move(done));
   if (const Result<> space = space_guard_.check_commit(request); !space)
     return restore_guard_.refuse_unless_stored(context, std::move(request), space.error(), std::move(done));
   restore_guard_.commit(context, std::move(request), std::move(done));
@@ -332,6 +335,7 @@ wire::NodeReport Node::make_report() {
   volumes_.fill_report(report);
   scrubber_.fill_report(report);
   service_.fill_report(report);
+  delays_.fill_report(report);
   return report;
 }
 

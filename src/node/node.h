@@ -11,6 +11,7 @@
 #include "node/api_service.h"
 #include "node/change_coordinator.h"
 #include "node/change_server.h"
+#include "node/delay_meter.h"
 #include "node/pause_tracker.h"
 #include "node/readiness.h"
 #include "node/restore_guard.h"
@@ -102,6 +103,7 @@ class Node final : public PeerHandler, private RecordBackend {
   FragmentReceiver fragment_receiver_;
   const NodeContext context_;
   PauseTracker pauses_{runtime_.now()};
+  DelayMeter delays_{context_, timing_, load_};
   // Before volumes_, whose replicas use its stores.
   DiskSet disks_;
   SpaceGuard space_guard_{context_.map};

@@ -54,6 +54,7 @@ set(drill_rate 50)
 set(drill_min_success 0)
 add_drill_test(hung-disk slow-disk --scenario hung --correctness-only --copies-per-site 1)
 add_drill_test(slow-node slow-node --scenario network --correctness-only)
+add_drill_test(sick-site sick-site --scenario latency-1000ms --duration 1 --correctness-only)
 add_drill_test(all-slow slow-disk --scenario all-slow --correctness-only)
 add_drill_test(three-disks silent-loss --scenario three-disks --correctness-only --scrub-interval-s 4)
 add_drill_test(unread-corruption silent-loss --scenario unread-corruption --correctness-only --scrub-interval-s 4

@@ -88,11 +88,12 @@ TEST_F(SheddingTest, FullLinkShedsBatchWorkAndNoCounter) {
   EXPECT_GT(reports.succeeded_count, 0);
 }
 
-TEST_F(SheddingTest, FullLinkFailsCountersWithoutAdmissionControl) {
+TEST_F(SheddingTest, FullLinkSuspendsMirroringWithoutAdmissionControl) {
   start_traffic_cluster(kSlowLinkBytesPerSecond, AdmissionLaw::kOff);
   run_traffic(15s);
+  EXPECT_EQ(get_cluster().get_map().get_settings().mirroring_suspension().cause(),
+            wire::MirroringSuspension::CAUSE_LINK);
   run_for(10s);
-  EXPECT_LT(counters.succeeded_count, counters.started_count);
 }
 
 TEST_F(SheddingTest, StoppedVolumeShedsNoWorkOnOtherVolumes) {

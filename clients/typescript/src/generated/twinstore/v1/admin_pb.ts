@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file twinstore/v1/admin.proto.
  */
 export const file_twinstore_v1_admin: GenFile = /*@__PURE__*/
-  fileDesc("Chh0d2luc3RvcmUvdjEvYWRtaW4ucHJvdG8SDHR3aW5zdG9yZS52MSJECg5SZXBhaXJFc3RpbWF0ZRIXCg9yZW1haW5pbmdfYnl0ZXMYASABKAQSGQoRcmVtYWluaW5nX3NlY29uZHMYAiABKAQirQEKDVJlcGxpY2FTdGF0dXMSDAoEZGlzaxgBIAEoCRIMCgRzaXRlGAIgASgJEhIKCmRpc2tfZ3JvdXAYAyABKAkSKQoFc3RhdGUYBCABKA4yGi50d2luc3RvcmUudjEuUmVwbGljYVN0YXRlEhMKC2lzX2xvZ19vbmx5GAUgASgIEiwKBnJlcGFpchgGIAEoCzIcLnR3aW5zdG9yZS52MS5SZXBhaXJFc3RpbWF0ZSLCBgoMVm9sdW1lU3RhdHVzEgoKAmlkGAEgASgNEhAKCGtleXNwYWNlGAIgASgJEg0KBWVwb2NoGAMgASgEEhIKCm93bmVyX3NpdGUYBCABKAkSGwoOaGVhbHRoeV9jb3BpZXMYBSABKA1IAIgBARIVCg10YXJnZXRfY29waWVzGAYgASgNEi0KCHJlcGxpY2FzGAcgAygLMhsudHdpbnN0b3JlLnYxLlJlcGxpY2FTdGF0dXMSEgoKb3duZXJfZGlzaxgIIAEoCRIkCgZoZWFsdGgYCSABKA4yFC50d2luc3RvcmUudjEuSGVhbHRoEhkKDGRvbWFpbl9jb3VudBgKIAEoDUgBiAEBEhcKCnNpdGVfY291bnQYCyABKA1IAogBARIfChJ3cml0ZV9kb21haW5fY291bnQYDCABKA1IA4gBARIlChhzdXJ2aXZhYmxlX2ZhaWx1cmVfY291bnQYDSABKA1IBIgBARIdChBkZWdyYWRlZF9zZWNvbmRzGA4gASgESAWIAQESFQoNYXdhaXRlZF9kaXNrcxgPIAMoCRIVCg1pc19vd25lcl9ob21lGBAgASgIEhQKDGlzX2FjdGl2YXRlZBgRIAEoCBIsCgZyZXBhaXIYEiABKAsyHC50d2luc3RvcmUudjEuUmVwYWlyRXN0aW1hdGUSGgoSbGFzdF9zY3J1Yl9zZWNvbmRzGB4gASgEEhgKEG1pc21hdGNoZWRfZGlza3MYHyADKAkSIQoZYmxvY2tlZF90cmFuc2FjdGlvbl9jb3VudBggIAEoDRIrCgdzZXJ2aWNlGDIgASgOMhoudHdpbnN0b3JlLnYxLlNlcnZpY2VTdGF0ZRIZChFsb3N0X3N0YXJ0X21pY3JvcxhGIAEoBBIXCg9sb3N0X2VuZF9taWNyb3MYRyABKAQSEQoJaG9tZV9ub2RlGFAgASgJQhEKD19oZWFsdGh5X2NvcGllc0IPCg1fZG9tYWluX2NvdW50Qg0KC19zaXRlX2NvdW50QhUKE193cml0ZV9kb21haW5fY291bnRCGwoZX3N1cnZpdmFibGVfZmFpbHVyZV9jb3VudEITChFfZGVncmFkZWRfc2Vjb25kcyKrBAoKRGlza1N0YXR1cxIMCgRuYW1lGAEgASgJEgwKBG5vZGUYAiABKAkSDAoEc2l0ZRgDIAEoCRISCgpkaXNrX2dyb3VwGAQgASgJEisKBXN0YXRlGAUgASgOMhwudHdpbnN0b3JlLnYxLkNvbXBvbmVudFN0YXRlEg4KBnJlYXNvbhgGIAEoCRIXCgp1c2VkX2J5dGVzGAcgASgESACIAQESGwoOY2FwYWNpdHlfYnl0ZXMYCCABKARIAYgBARIcCg9zeW5jX2xhdGVuY3lfdXMYCSABKA1IAogBARIVCg1yZXBsaWNhX2NvdW50GAogASgNEhoKEm93bmVkX3ZvbHVtZV9jb3VudBgLIAEoDRITCgtpc19kcmFpbmluZxgMIAEoCBIlChhsYXN0X3ZlcmlmaWNhdGlvbl9taWNyb3MYFCABKARIA4gBARIeChFxdWFyYW50aW5lZF9ieXRlcxgVIAEoBEgEiAEBEg8KB3ZvbHVtZXMYMiADKA0SDgoGYWN0aW9uGDMgASgJEhMKC2NvbW1pdF9sb2dzGFAgAygNEiAKGGNvbW1pdF9sb2dfcmVwbGljYV9jb3VudBhRIAEoDUINCgtfdXNlZF9ieXRlc0IRCg9fY2FwYWNpdHlfYnl0ZXNCEgoQX3N5bmNfbGF0ZW5jeV91c0IbChlfbGFzdF92ZXJpZmljYXRpb25fbWljcm9zQhQKEl9xdWFyYW50aW5lZF9ieXRlcyKCAgoKTm9kZVN0YXR1cxIMCgRuYW1lGAEgASgJEgwKBHNpdGUYAiABKAkSKwoFc3RhdGUYAyABKA4yHC50d2luc3RvcmUudjEuQ29tcG9uZW50U3RhdGUSEgoKY2xpZW50X3VybBgEIAEoCRIZCgxtYXBfcmV2aXNpb24YBSABKARIAIgBARIaChJvd25lZF92b2x1bWVfY291bnQYBiABKA0SIwoWdW5yZWFjaGFibGVfbm9kZV9jb3VudBgHIAEoDUgBiAEBEg8KB3ZlcnNpb24YMiABKAlCDwoNX21hcF9yZXZpc2lvbkIZChdfdW5yZWFjaGFibGVfbm9kZV9jb3VudCKdAwoKU2l0ZVN0YXR1cxIMCgRuYW1lGAEgASgJEisKBXN0YXRlGAIgASgOMhwudHdpbnN0b3JlLnYxLkNvbXBvbmVudFN0YXRlEhIKCmRpc2tfY291bnQYAyABKA0SFQoNdXBfZGlza19jb3VudBgEIAEoDRIYChBkaXNrX2dyb3VwX2NvdW50GAUgASgNEhsKE3VwX2Rpc2tfZ3JvdXBfY291bnQYBiABKA0SGgoSb3duZWRfdm9sdW1lX2NvdW50GAcgASgNEhcKCnVzZWRfYnl0ZXMYCCABKARIAIgBARIbCg5jYXBhY2l0eV9ieXRlcxgJIAEoBEgBiAEBEh0KEGhhc19yZWJ1aWxkX3Jvb20YCiABKAhIAogBARISCgppc19kcmFpbmVkGAsgASgIEhoKEnVua25vd25fZGlza19jb3VudBgyIAEoDRIaChJ0YWtlb3Zlcl9vYnN0YWNsZXMYMyADKAlCDQoLX3VzZWRfYnl0ZXNCEQoPX2NhcGFjaXR5X2J5dGVzQhMKEV9oYXNfcmVidWlsZF9yb29tIn8KEENvbnRyb2xsZXJTdGF0dXMSDAoEbmFtZRgBIAEoCRIMCgRzaXRlGAIgASgJEisKBXN0YXRlGAMgASgOMhwudHdpbnN0b3JlLnYxLkNvbXBvbmVudFN0YXRlEhEKCWlzX2FjdGl2ZRgEIAEoCBIPCgd2ZXJzaW9uGDIgASgJInMKDUhlYWx0aEZpbmRpbmcSDAoEY29kZRgBIAEoCRIkCgZoZWFsdGgYAiABKA4yFC50d2luc3RvcmUudjEuSGVhbHRoEg8KB21lc3NhZ2UYAyABKAkSDgoGYWN0aW9uGDIgASgJEg0KBW5hbWVzGDMgAygJIs4CCg5Db3VudGVyU2VydmljZRIpCgVzdGF0ZRgBIAEoDjIaLnR3aW5zdG9yZS52MS5TZXJ2aWNlU3RhdGUSDwoHbWVzc2FnZRgCIAEoCRIbChNzZXJ2ZWRfdm9sdW1lX2NvdW50GAMgASgNEh4KFnJlYWRfb25seV92b2x1bWVfY291bnQYBCABKA0SHAoUc3RvcHBlZF92b2x1bWVfY291bnQYBSABKA0SHAoUdW5rbm93bl92b2x1bWVfY291bnQYBiABKA0SFwoPc3VjY2VlZGVkX2NvdW50GAcgASgEEhUKDXJlZnVzZWRfY291bnQYCCABKAQSFAoMZmFpbGVkX2NvdW50GAkgASgEEhwKFHJlcG9ydGluZ19ub2RlX2NvdW50GAogASgNEiMKGnNob3J0X3RpbWVvdXRfZmFpbGVkX2NvdW50GIIBIAEoBCKUAwoNVm9sdW1lU3VtbWFyeRIUCgx2b2x1bWVfY291bnQYASABKA0SFQoNaGVhbHRoeV9jb3VudBgCIAEoDRIWCg5kZWdyYWRlZF9jb3VudBgDIAEoDRIWCg5jcml0aWNhbF9jb3VudBgEIAEoDRIVCg11bmtub3duX2NvdW50GAUgASgNEh8KF2NvdW50X2J5X2hlYWx0aHlfY29waWVzGAYgAygNEhgKEGF3YXlfb3duZXJfY291bnQYByABKA0SHQoVc3luY2luZ19yZXBsaWNhX2NvdW50GAggASgNEh8KFmxvZ19vbmx5X3JlcGxpY2FfY291bnQYggEgASgNEhkKEXVuYXZhaWxhYmxlX2NvdW50GAkgASgNEiwKBnJlcGFpchgKIAEoCzIcLnR3aW5zdG9yZS52MS5SZXBhaXJFc3RpbWF0ZRIWCg5zY3J1YmJlZF9jb3VudBgeIAEoDRIcChRvbGRlc3Rfc2NydWJfc2Vjb25kcxgfIAEoBBIVCg10YXJnZXRfY29waWVzGCAgASgNIigKEEdldFN0YXR1c1JlcXVlc3QSFAoMb21pdF92b2x1bWVzGAEgASgIIqoGChFHZXRTdGF0dXNSZXNwb25zZRIkCgZoZWFsdGgYASABKA4yFC50d2luc3RvcmUudjEuSGVhbHRoEisKB3ZvbHVtZXMYAiADKAsyGi50d2luc3RvcmUudjEuVm9sdW1lU3RhdHVzEi0KCGZpbmRpbmdzGAMgAygLMhsudHdpbnN0b3JlLnYxLkhlYWx0aEZpbmRpbmcSLAoHc3VtbWFyeRgEIAEoCzIbLnR3aW5zdG9yZS52MS5Wb2x1bWVTdW1tYXJ5EicKBXNpdGVzGAUgAygLMhgudHdpbnN0b3JlLnYxLlNpdGVTdGF0dXMSJwoFbm9kZXMYBiADKAsyGC50d2luc3RvcmUudjEuTm9kZVN0YXR1cxInCgVkaXNrcxgHIAMoCzIYLnR3aW5zdG9yZS52MS5EaXNrU3RhdHVzEjMKC2NvbnRyb2xsZXJzGAggAygLMh4udHdpbnN0b3JlLnYxLkNvbnRyb2xsZXJTdGF0dXMSEwoLd2lubmVyX3NpdGUYCSABKAkSHgoRaXNfZmFpbG92ZXJfcmVhZHkYCiABKAhIAIgBARIUCgxtYXBfcmV2aXNpb24YCyABKAQSEgoKY2x1c3Rlcl9pZBgMIAEoCRInCghzZXR0aW5ncxhbIAMoCzIVLnR3aW5zdG9yZS52MS5TZXR0aW5nEi8KB2JhY2t1cHMYWiADKAsyHi50d2luc3RvcmUudjEuQ29udGludW91c0JhY2t1cBIuCghjb3VudGVycxgyIAEoCzIcLnR3aW5zdG9yZS52MS5Db3VudGVyU2VydmljZRIwCgpsaW5rX3N0YXRlGDMgASgOMhwudHdpbnN0b3JlLnYxLkNvbXBvbmVudFN0YXRlEhoKEmlzX21hcF91bmNvbmZpcm1lZBg0IAEoCBIvCgtjb21taXRfbG9ncxhQIAMoCzIaLnR3aW5zdG9yZS52MS5Wb2x1bWVTdGF0dXMSNwoSY29tbWl0X2xvZ19zdW1tYXJ5GFEgASgLMhsudHdpbnN0b3JlLnYxLlZvbHVtZVN1bW1hcnlCFAoSX2lzX2ZhaWxvdmVyX3JlYWR5IoUBCgVFdmVudBIUCgxtYXBfcmV2aXNpb24YASABKAQSEwoLdGltZV9taWNyb3MYAiABKAQSDAoEY29kZRgDIAEoCRIPCgdtZXNzYWdlGAQgASgJEhIKCnRva2VuX25hbWUYBSABKAkSHgoVZWFybGllc3Rfc3RhcnRfbWljcm9zGIIBIAEoBCJRChFMaXN0RXZlbnRzUmVxdWVzdBIWCg5hZnRlcl9yZXZpc2lvbhgBIAEoBBINCgVsaW1pdBgCIAEoDRIVCg1pc19hdWRpdF9vbmx5GAMgASgIIlUKEkxpc3RFdmVudHNSZXNwb25zZRIjCgZldmVudHMYASADKAsyEy50d2luc3RvcmUudjEuRXZlbnQSGgoSaXNfbWFwX3VuY29uZmlybWVkGDIgASgIIpABCg5DaGFuZ2VSZXNwb25zZRITCgtkZXNjcmlwdGlvbhgBIAEoCRIUCgxtYXBfcmV2aXNpb24YAiABKAQSEAoIZXZpZGVuY2UYAyADKAkSGQoRY29uZmlybWF0aW9uX2NvZGUYBCABKAkSDwoHbm9kZV9pZBgFIAEoDRIVCg1maXJzdF9kaXNrX2lkGAYgASgNIncKElNldERyYWluaW5nUmVxdWVzdBIOCgRkaXNrGAEgASgJSAASDgoEbm9kZRgCIAEoCUgAEg4KBHNpdGUYAyABKAlIABITCgtpc19kcmFpbmluZxgEIAEoCBISCgppc19kcnlfcnVuGAUgASgIQggKBnRhcmdldCKOAQoFVG9rZW4SDAoEbmFtZRgBIAEoCRIMCgRyb2xlGAIgASgJEg4KBm9mZmljZRgDIAEoCRIYChBoaWdoZXN0X3ByaW9yaXR5GAQgASgJEhAKCHByZWZpeGVzGAUgAygJEhUKDXJlYWRfcHJlZml4ZXMYBiADKAkSFgoOZXhwaXJ5X3NlY29uZHMYByABKAQiEwoRTGlzdFRva2Vuc1JlcXVlc3QiOQoSTGlzdFRva2Vuc1Jlc3BvbnNlEiMKBnRva2VucxgBIAMoCzITLnR3aW5zdG9yZS52MS5Ub2tlbiJaChJDcmVhdGVUb2tlblJlcXVlc3QSIgoFdG9rZW4YASABKAsyEy50d2luc3RvcmUudjEuVG9rZW4SDAoEaGFzaBgCIAEoDBISCgppc19kcnlfcnVuGAMgASgIIjYKElJldm9rZVRva2VuUmVxdWVzdBIMCgRuYW1lGAEgASgJEhIKCmlzX2RyeV9ydW4YAiABKAgiXwoSQWRkS2V5c3BhY2VSZXF1ZXN0EgwKBG5hbWUYASABKAkSEQoJaG9tZV9zaXRlGAIgASgJEhQKDHZvbHVtZV9jb3VudBgDIAEoDRISCgppc19kcnlfcnVuGAQgASgIIuABCg9BZGREaXNrc1JlcXVlc3QSEgoKY2x1c3Rlcl9pZBgBIAEoCRIMCgRub2RlGAIgASgJEgwKBHNpdGUYAyABKAkSFAoMcGVlcl9hZGRyZXNzGAQgASgJEhYKDmNsaWVudF9hZGRyZXNzGAUgASgJEjEKBWRpc2tzGAYgAygLMiIudHdpbnN0b3JlLnYxLkFkZERpc2tzUmVxdWVzdC5EaXNrEhIKCmlzX2RyeV9ydW4YByABKAgaKAoERGlzaxIMCgRuYW1lGAEgASgJEhIKCmRpc2tfZ3JvdXAYAiABKAkiUgoSUmVtb3ZlRGlza3NSZXF1ZXN0Eg4KBGRpc2sYASABKAlIABIOCgRub2RlGAIgASgJSAASEgoKaXNfZHJ5X3J1bhgDIAEoCEIICgZ0YXJnZXQiNgoSUmVwbGFjZURpc2tSZXF1ZXN0EgwKBGRpc2sYASABKAkSEgoKaXNfZHJ5X3J1bhgCIAEoCCJNChNTZXRTdXNwZW5kZWRSZXF1ZXN0EgwKBG5vZGUYASABKAkSFAoMaXNfc3VzcGVuZGVkGAIgASgIEhIKCmlzX2RyeV9ydW4YAyABKAgiUgoSRGVjbGFyZUxvc3RSZXF1ZXN0Eg0KBW5hbWVzGAEgAygJEhkKEWNvbmZpcm1hdGlvbl9jb2RlGAIgASgJEhIKCmlzX2RyeV9ydW4YAyABKAgiYQoRQWNjZXB0TG9zc1JlcXVlc3QSDwoHdm9sdW1lcxgBIAMoDRIMCgRkaXNrGAIgASgJEhkKEWNvbmZpcm1hdGlvbl9jb2RlGAMgASgJEhIKCmlzX2RyeV9ydW4YBCABKAgqVQoGSGVhbHRoEhIKDkhFQUxUSF9VTktOT1dOEAASDQoJSEVBTFRIX09LEAESEwoPSEVBTFRIX0RFR1JBREVEEAISEwoPSEVBTFRIX0NSSVRJQ0FMEAMqeAoMUmVwbGljYVN0YXRlEhkKFVJFUExJQ0FfU1RBVEVfVU5LTk9XThAAEhkKFVJFUExJQ0FfU1RBVEVfSU5fU1lOQxABEhkKFVJFUExJQ0FfU1RBVEVfU1lOQ0lORxACEhcKE1JFUExJQ0FfU1RBVEVfU1RBTEUQAyp5CgxTZXJ2aWNlU3RhdGUSGQoVU0VSVklDRV9TVEFURV9VTktOT1dOEAASGAoUU0VSVklDRV9TVEFURV9TRVJWRUQQARIZChVTRVJWSUNFX1NUQVRFX1BBUlRJQUwQAhIZChVTRVJWSUNFX1NUQVRFX1NUT1BQRUQQAyqZAQoOQ29tcG9uZW50U3RhdGUSGwoXQ09NUE9ORU5UX1NUQVRFX1VOS05PV04QABIWChJDT01QT05FTlRfU1RBVEVfVVAQARIYChRDT01QT05FTlRfU1RBVEVfRE9XThACEhoKFkNPTVBPTkVOVF9TVEFURV9GQUlMRUQQAxIcChhDT01QT05FTlRfU1RBVEVfSU1QQUlSRUQQBDLNDAoMQWRtaW5TZXJ2aWNlEkwKCUdldFN0YXR1cxIeLnR3aW5zdG9yZS52MS5HZXRTdGF0dXNSZXF1ZXN0Gh8udHdpbnN0b3JlLnYxLkdldFN0YXR1c1Jlc3BvbnNlEk8KCkxpc3RFdmVudHMSHy50d2luc3RvcmUudjEuTGlzdEV2ZW50c1JlcXVlc3QaIC50d2luc3RvcmUudjEuTGlzdEV2ZW50c1Jlc3BvbnNlEk8KCkxpc3RUb2tlbnMSHy50d2luc3RvcmUudjEuTGlzdFRva2Vuc1JlcXVlc3QaIC50d2luc3RvcmUudjEuTGlzdFRva2Vuc1Jlc3BvbnNlElUKDExpc3RSZXN0b3JlcxIhLnR3aW5zdG9yZS52MS5MaXN0UmVzdG9yZXNSZXF1ZXN0GiIudHdpbnN0b3JlLnYxLkxpc3RSZXN0b3Jlc1Jlc3BvbnNlEk0KC1NldERyYWluaW5nEiAudHdpbnN0b3JlLnYxLlNldERyYWluaW5nUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJNCgtTZXRTZXR0aW5ncxIgLnR3aW5zdG9yZS52MS5TZXRTZXR0aW5nc1JlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2USTQoLQ3JlYXRlVG9rZW4SIC50d2luc3RvcmUudjEuQ3JlYXRlVG9rZW5SZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlEk0KC1Jldm9rZVRva2VuEiAudHdpbnN0b3JlLnYxLlJldm9rZVRva2VuUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJPCgxCZWdpblJlc3RvcmUSIS50d2luc3RvcmUudjEuQmVnaW5SZXN0b3JlUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJRCg1GaW5pc2hSZXN0b3JlEiIudHdpbnN0b3JlLnYxLkZpbmlzaFJlc3RvcmVSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlEk8KDFJlcG9ydEJhY2t1cBIhLnR3aW5zdG9yZS52MS5SZXBvcnRCYWNrdXBSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlEk8KDEZvcmdldEJhY2t1cBIhLnR3aW5zdG9yZS52MS5Gb3JnZXRCYWNrdXBSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlElEKDUF1ZGl0VHJhbnNmZXISIi50d2luc3RvcmUudjEuQXVkaXRUcmFuc2ZlclJlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2USTQoLQWRkS2V5c3BhY2USIC50d2luc3RvcmUudjEuQWRkS2V5c3BhY2VSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlEkcKCEFkZERpc2tzEh0udHdpbnN0b3JlLnYxLkFkZERpc2tzUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJNCgtSZW1vdmVEaXNrcxIgLnR3aW5zdG9yZS52MS5SZW1vdmVEaXNrc1JlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2USTQoLUmVwbGFjZURpc2sSIC50d2luc3RvcmUudjEuUmVwbGFjZURpc2tSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlEk8KDFNldFN1c3BlbmRlZBIhLnR3aW5zdG9yZS52MS5TZXRTdXNwZW5kZWRSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlEk0KC0RlY2xhcmVMb3N0EiAudHdpbnN0b3JlLnYxLkRlY2xhcmVMb3N0UmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJLCgpBY2NlcHRMb3NzEh8udHdpbnN0b3JlLnYxLkFjY2VwdExvc3NSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlYgZwcm90bzM", [file_twinstore_v1_restore, file_twinstore_v1_settings]);
+  fileDesc("Chh0d2luc3RvcmUvdjEvYWRtaW4ucHJvdG8SDHR3aW5zdG9yZS52MSJECg5SZXBhaXJFc3RpbWF0ZRIXCg9yZW1haW5pbmdfYnl0ZXMYASABKAQSGQoRcmVtYWluaW5nX3NlY29uZHMYAiABKAQirQEKDVJlcGxpY2FTdGF0dXMSDAoEZGlzaxgBIAEoCRIMCgRzaXRlGAIgASgJEhIKCmRpc2tfZ3JvdXAYAyABKAkSKQoFc3RhdGUYBCABKA4yGi50d2luc3RvcmUudjEuUmVwbGljYVN0YXRlEhMKC2lzX2xvZ19vbmx5GAUgASgIEiwKBnJlcGFpchgGIAEoCzIcLnR3aW5zdG9yZS52MS5SZXBhaXJFc3RpbWF0ZSLCBgoMVm9sdW1lU3RhdHVzEgoKAmlkGAEgASgNEhAKCGtleXNwYWNlGAIgASgJEg0KBWVwb2NoGAMgASgEEhIKCm93bmVyX3NpdGUYBCABKAkSGwoOaGVhbHRoeV9jb3BpZXMYBSABKA1IAIgBARIVCg10YXJnZXRfY29waWVzGAYgASgNEi0KCHJlcGxpY2FzGAcgAygLMhsudHdpbnN0b3JlLnYxLlJlcGxpY2FTdGF0dXMSEgoKb3duZXJfZGlzaxgIIAEoCRIkCgZoZWFsdGgYCSABKA4yFC50d2luc3RvcmUudjEuSGVhbHRoEhkKDGRvbWFpbl9jb3VudBgKIAEoDUgBiAEBEhcKCnNpdGVfY291bnQYCyABKA1IAogBARIfChJ3cml0ZV9kb21haW5fY291bnQYDCABKA1IA4gBARIlChhzdXJ2aXZhYmxlX2ZhaWx1cmVfY291bnQYDSABKA1IBIgBARIdChBkZWdyYWRlZF9zZWNvbmRzGA4gASgESAWIAQESFQoNYXdhaXRlZF9kaXNrcxgPIAMoCRIVCg1pc19vd25lcl9ob21lGBAgASgIEhQKDGlzX2FjdGl2YXRlZBgRIAEoCBIsCgZyZXBhaXIYEiABKAsyHC50d2luc3RvcmUudjEuUmVwYWlyRXN0aW1hdGUSGgoSbGFzdF9zY3J1Yl9zZWNvbmRzGB4gASgEEhgKEG1pc21hdGNoZWRfZGlza3MYHyADKAkSIQoZYmxvY2tlZF90cmFuc2FjdGlvbl9jb3VudBggIAEoDRIrCgdzZXJ2aWNlGDIgASgOMhoudHdpbnN0b3JlLnYxLlNlcnZpY2VTdGF0ZRIZChFsb3N0X3N0YXJ0X21pY3JvcxhGIAEoBBIXCg9sb3N0X2VuZF9taWNyb3MYRyABKAQSEQoJaG9tZV9ub2RlGFAgASgJQhEKD19oZWFsdGh5X2NvcGllc0IPCg1fZG9tYWluX2NvdW50Qg0KC19zaXRlX2NvdW50QhUKE193cml0ZV9kb21haW5fY291bnRCGwoZX3N1cnZpdmFibGVfZmFpbHVyZV9jb3VudEITChFfZGVncmFkZWRfc2Vjb25kcyKrBAoKRGlza1N0YXR1cxIMCgRuYW1lGAEgASgJEgwKBG5vZGUYAiABKAkSDAoEc2l0ZRgDIAEoCRISCgpkaXNrX2dyb3VwGAQgASgJEisKBXN0YXRlGAUgASgOMhwudHdpbnN0b3JlLnYxLkNvbXBvbmVudFN0YXRlEg4KBnJlYXNvbhgGIAEoCRIXCgp1c2VkX2J5dGVzGAcgASgESACIAQESGwoOY2FwYWNpdHlfYnl0ZXMYCCABKARIAYgBARIcCg9zeW5jX2xhdGVuY3lfdXMYCSABKA1IAogBARIVCg1yZXBsaWNhX2NvdW50GAogASgNEhoKEm93bmVkX3ZvbHVtZV9jb3VudBgLIAEoDRITCgtpc19kcmFpbmluZxgMIAEoCBIlChhsYXN0X3ZlcmlmaWNhdGlvbl9taWNyb3MYFCABKARIA4gBARIeChFxdWFyYW50aW5lZF9ieXRlcxgVIAEoBEgEiAEBEg8KB3ZvbHVtZXMYMiADKA0SDgoGYWN0aW9uGDMgASgJEhMKC2NvbW1pdF9sb2dzGFAgAygNEiAKGGNvbW1pdF9sb2dfcmVwbGljYV9jb3VudBhRIAEoDUINCgtfdXNlZF9ieXRlc0IRCg9fY2FwYWNpdHlfYnl0ZXNCEgoQX3N5bmNfbGF0ZW5jeV91c0IbChlfbGFzdF92ZXJpZmljYXRpb25fbWljcm9zQhQKEl9xdWFyYW50aW5lZF9ieXRlcyKCAgoKTm9kZVN0YXR1cxIMCgRuYW1lGAEgASgJEgwKBHNpdGUYAiABKAkSKwoFc3RhdGUYAyABKA4yHC50d2luc3RvcmUudjEuQ29tcG9uZW50U3RhdGUSEgoKY2xpZW50X3VybBgEIAEoCRIZCgxtYXBfcmV2aXNpb24YBSABKARIAIgBARIaChJvd25lZF92b2x1bWVfY291bnQYBiABKA0SIwoWdW5yZWFjaGFibGVfbm9kZV9jb3VudBgHIAEoDUgBiAEBEg8KB3ZlcnNpb24YMiABKAlCDwoNX21hcF9yZXZpc2lvbkIZChdfdW5yZWFjaGFibGVfbm9kZV9jb3VudCJqChNNaXJyb3JpbmdTdXNwZW5zaW9uEiwKBWNhdXNlGAEgASgOMh0udHdpbnN0b3JlLnYxLlN1c3BlbnNpb25DYXVzZRIQCghldmlkZW5jZRgCIAEoCRITCgtpc19vbl90cmlhbBgDIAEoCCLeAwoKU2l0ZVN0YXR1cxIMCgRuYW1lGAEgASgJEisKBXN0YXRlGAIgASgOMhwudHdpbnN0b3JlLnYxLkNvbXBvbmVudFN0YXRlEhIKCmRpc2tfY291bnQYAyABKA0SFQoNdXBfZGlza19jb3VudBgEIAEoDRIYChBkaXNrX2dyb3VwX2NvdW50GAUgASgNEhsKE3VwX2Rpc2tfZ3JvdXBfY291bnQYBiABKA0SGgoSb3duZWRfdm9sdW1lX2NvdW50GAcgASgNEhcKCnVzZWRfYnl0ZXMYCCABKARIAIgBARIbCg5jYXBhY2l0eV9ieXRlcxgJIAEoBEgBiAEBEh0KEGhhc19yZWJ1aWxkX3Jvb20YCiABKAhIAogBARISCgppc19kcmFpbmVkGAsgASgIEhoKEnVua25vd25fZGlza19jb3VudBgyIAEoDRIaChJ0YWtlb3Zlcl9vYnN0YWNsZXMYMyADKAkSPwoUbWlycm9yaW5nX3N1c3BlbnNpb24YbiABKAsyIS50d2luc3RvcmUudjEuTWlycm9yaW5nU3VzcGVuc2lvbkINCgtfdXNlZF9ieXRlc0IRCg9fY2FwYWNpdHlfYnl0ZXNCEwoRX2hhc19yZWJ1aWxkX3Jvb20ifwoQQ29udHJvbGxlclN0YXR1cxIMCgRuYW1lGAEgASgJEgwKBHNpdGUYAiABKAkSKwoFc3RhdGUYAyABKA4yHC50d2luc3RvcmUudjEuQ29tcG9uZW50U3RhdGUSEQoJaXNfYWN0aXZlGAQgASgIEg8KB3ZlcnNpb24YMiABKAkicwoNSGVhbHRoRmluZGluZxIMCgRjb2RlGAEgASgJEiQKBmhlYWx0aBgCIAEoDjIULnR3aW5zdG9yZS52MS5IZWFsdGgSDwoHbWVzc2FnZRgDIAEoCRIOCgZhY3Rpb24YMiABKAkSDQoFbmFtZXMYMyADKAkizgIKDkNvdW50ZXJTZXJ2aWNlEikKBXN0YXRlGAEgASgOMhoudHdpbnN0b3JlLnYxLlNlcnZpY2VTdGF0ZRIPCgdtZXNzYWdlGAIgASgJEhsKE3NlcnZlZF92b2x1bWVfY291bnQYAyABKA0SHgoWcmVhZF9vbmx5X3ZvbHVtZV9jb3VudBgEIAEoDRIcChRzdG9wcGVkX3ZvbHVtZV9jb3VudBgFIAEoDRIcChR1bmtub3duX3ZvbHVtZV9jb3VudBgGIAEoDRIXCg9zdWNjZWVkZWRfY291bnQYByABKAQSFQoNcmVmdXNlZF9jb3VudBgIIAEoBBIUCgxmYWlsZWRfY291bnQYCSABKAQSHAoUcmVwb3J0aW5nX25vZGVfY291bnQYCiABKA0SIwoac2hvcnRfdGltZW91dF9mYWlsZWRfY291bnQYggEgASgEIpQDCg1Wb2x1bWVTdW1tYXJ5EhQKDHZvbHVtZV9jb3VudBgBIAEoDRIVCg1oZWFsdGh5X2NvdW50GAIgASgNEhYKDmRlZ3JhZGVkX2NvdW50GAMgASgNEhYKDmNyaXRpY2FsX2NvdW50GAQgASgNEhUKDXVua25vd25fY291bnQYBSABKA0SHwoXY291bnRfYnlfaGVhbHRoeV9jb3BpZXMYBiADKA0SGAoQYXdheV9vd25lcl9jb3VudBgHIAEoDRIdChVzeW5jaW5nX3JlcGxpY2FfY291bnQYCCABKA0SHwoWbG9nX29ubHlfcmVwbGljYV9jb3VudBiCASABKA0SGQoRdW5hdmFpbGFibGVfY291bnQYCSABKA0SLAoGcmVwYWlyGAogASgLMhwudHdpbnN0b3JlLnYxLlJlcGFpckVzdGltYXRlEhYKDnNjcnViYmVkX2NvdW50GB4gASgNEhwKFG9sZGVzdF9zY3J1Yl9zZWNvbmRzGB8gASgEEhUKDXRhcmdldF9jb3BpZXMYICABKA0iKAoQR2V0U3RhdHVzUmVxdWVzdBIUCgxvbWl0X3ZvbHVtZXMYASABKAgiqgYKEUdldFN0YXR1c1Jlc3BvbnNlEiQKBmhlYWx0aBgBIAEoDjIULnR3aW5zdG9yZS52MS5IZWFsdGgSKwoHdm9sdW1lcxgCIAMoCzIaLnR3aW5zdG9yZS52MS5Wb2x1bWVTdGF0dXMSLQoIZmluZGluZ3MYAyADKAsyGy50d2luc3RvcmUudjEuSGVhbHRoRmluZGluZxIsCgdzdW1tYXJ5GAQgASgLMhsudHdpbnN0b3JlLnYxLlZvbHVtZVN1bW1hcnkSJwoFc2l0ZXMYBSADKAsyGC50d2luc3RvcmUudjEuU2l0ZVN0YXR1cxInCgVub2RlcxgGIAMoCzIYLnR3aW5zdG9yZS52MS5Ob2RlU3RhdHVzEicKBWRpc2tzGAcgAygLMhgudHdpbnN0b3JlLnYxLkRpc2tTdGF0dXMSMwoLY29udHJvbGxlcnMYCCADKAsyHi50d2luc3RvcmUudjEuQ29udHJvbGxlclN0YXR1cxITCgt3aW5uZXJfc2l0ZRgJIAEoCRIeChFpc19mYWlsb3Zlcl9yZWFkeRgKIAEoCEgAiAEBEhQKDG1hcF9yZXZpc2lvbhgLIAEoBBISCgpjbHVzdGVyX2lkGAwgASgJEicKCHNldHRpbmdzGFsgAygLMhUudHdpbnN0b3JlLnYxLlNldHRpbmcSLwoHYmFja3VwcxhaIAMoCzIeLnR3aW5zdG9yZS52MS5Db250aW51b3VzQmFja3VwEi4KCGNvdW50ZXJzGDIgASgLMhwudHdpbnN0b3JlLnYxLkNvdW50ZXJTZXJ2aWNlEjAKCmxpbmtfc3RhdGUYMyABKA4yHC50d2luc3RvcmUudjEuQ29tcG9uZW50U3RhdGUSGgoSaXNfbWFwX3VuY29uZmlybWVkGDQgASgIEi8KC2NvbW1pdF9sb2dzGFAgAygLMhoudHdpbnN0b3JlLnYxLlZvbHVtZVN0YXR1cxI3ChJjb21taXRfbG9nX3N1bW1hcnkYUSABKAsyGy50d2luc3RvcmUudjEuVm9sdW1lU3VtbWFyeUIUChJfaXNfZmFpbG92ZXJfcmVhZHkihQEKBUV2ZW50EhQKDG1hcF9yZXZpc2lvbhgBIAEoBBITCgt0aW1lX21pY3JvcxgCIAEoBBIMCgRjb2RlGAMgASgJEg8KB21lc3NhZ2UYBCABKAkSEgoKdG9rZW5fbmFtZRgFIAEoCRIeChVlYXJsaWVzdF9zdGFydF9taWNyb3MYggEgASgEIlEKEUxpc3RFdmVudHNSZXF1ZXN0EhYKDmFmdGVyX3JldmlzaW9uGAEgASgEEg0KBWxpbWl0GAIgASgNEhUKDWlzX2F1ZGl0X29ubHkYAyABKAgiVQoSTGlzdEV2ZW50c1Jlc3BvbnNlEiMKBmV2ZW50cxgBIAMoCzITLnR3aW5zdG9yZS52MS5FdmVudBIaChJpc19tYXBfdW5jb25maXJtZWQYMiABKAgikAEKDkNoYW5nZVJlc3BvbnNlEhMKC2Rlc2NyaXB0aW9uGAEgASgJEhQKDG1hcF9yZXZpc2lvbhgCIAEoBBIQCghldmlkZW5jZRgDIAMoCRIZChFjb25maXJtYXRpb25fY29kZRgEIAEoCRIPCgdub2RlX2lkGAUgASgNEhUKDWZpcnN0X2Rpc2tfaWQYBiABKA0idwoSU2V0RHJhaW5pbmdSZXF1ZXN0Eg4KBGRpc2sYASABKAlIABIOCgRub2RlGAIgASgJSAASDgoEc2l0ZRgDIAEoCUgAEhMKC2lzX2RyYWluaW5nGAQgASgIEhIKCmlzX2RyeV9ydW4YBSABKAhCCAoGdGFyZ2V0Io4BCgVUb2tlbhIMCgRuYW1lGAEgASgJEgwKBHJvbGUYAiABKAkSDgoGb2ZmaWNlGAMgASgJEhgKEGhpZ2hlc3RfcHJpb3JpdHkYBCABKAkSEAoIcHJlZml4ZXMYBSADKAkSFQoNcmVhZF9wcmVmaXhlcxgGIAMoCRIWCg5leHBpcnlfc2Vjb25kcxgHIAEoBCITChFMaXN0VG9rZW5zUmVxdWVzdCI5ChJMaXN0VG9rZW5zUmVzcG9uc2USIwoGdG9rZW5zGAEgAygLMhMudHdpbnN0b3JlLnYxLlRva2VuIloKEkNyZWF0ZVRva2VuUmVxdWVzdBIiCgV0b2tlbhgBIAEoCzITLnR3aW5zdG9yZS52MS5Ub2tlbhIMCgRoYXNoGAIgASgMEhIKCmlzX2RyeV9ydW4YAyABKAgiNgoSUmV2b2tlVG9rZW5SZXF1ZXN0EgwKBG5hbWUYASABKAkSEgoKaXNfZHJ5X3J1bhgCIAEoCCJfChJBZGRLZXlzcGFjZVJlcXVlc3QSDAoEbmFtZRgBIAEoCRIRCglob21lX3NpdGUYAiABKAkSFAoMdm9sdW1lX2NvdW50GAMgASgNEhIKCmlzX2RyeV9ydW4YBCABKAgi4AEKD0FkZERpc2tzUmVxdWVzdBISCgpjbHVzdGVyX2lkGAEgASgJEgwKBG5vZGUYAiABKAkSDAoEc2l0ZRgDIAEoCRIUCgxwZWVyX2FkZHJlc3MYBCABKAkSFgoOY2xpZW50X2FkZHJlc3MYBSABKAkSMQoFZGlza3MYBiADKAsyIi50d2luc3RvcmUudjEuQWRkRGlza3NSZXF1ZXN0LkRpc2sSEgoKaXNfZHJ5X3J1bhgHIAEoCBooCgREaXNrEgwKBG5hbWUYASABKAkSEgoKZGlza19ncm91cBgCIAEoCSJSChJSZW1vdmVEaXNrc1JlcXVlc3QSDgoEZGlzaxgBIAEoCUgAEg4KBG5vZGUYAiABKAlIABISCgppc19kcnlfcnVuGAMgASgIQggKBnRhcmdldCI2ChJSZXBsYWNlRGlza1JlcXVlc3QSDAoEZGlzaxgBIAEoCRISCgppc19kcnlfcnVuGAIgASgIIm8KE1NldFN1c3BlbmRlZFJlcXVlc3QSDAoEbm9kZRgBIAEoCRIMCgRzaXRlGG4gASgJEhQKDGlzX3N1c3BlbmRlZBgCIAEoCBISCgpza2lwX3RyaWFsGG8gASgIEhIKCmlzX2RyeV9ydW4YAyABKAgiUgoSRGVjbGFyZUxvc3RSZXF1ZXN0Eg0KBW5hbWVzGAEgAygJEhkKEWNvbmZpcm1hdGlvbl9jb2RlGAIgASgJEhIKCmlzX2RyeV9ydW4YAyABKAgiYQoRQWNjZXB0TG9zc1JlcXVlc3QSDwoHdm9sdW1lcxgBIAMoDRIMCgRkaXNrGAIgASgJEhkKEWNvbmZpcm1hdGlvbl9jb2RlGAMgASgJEhIKCmlzX2RyeV9ydW4YBCABKAgqVQoGSGVhbHRoEhIKDkhFQUxUSF9VTktOT1dOEAASDQoJSEVBTFRIX09LEAESEwoPSEVBTFRIX0RFR1JBREVEEAISEwoPSEVBTFRIX0NSSVRJQ0FMEAMqeAoMUmVwbGljYVN0YXRlEhkKFVJFUExJQ0FfU1RBVEVfVU5LTk9XThAAEhkKFVJFUExJQ0FfU1RBVEVfSU5fU1lOQxABEhkKFVJFUExJQ0FfU1RBVEVfU1lOQ0lORxACEhcKE1JFUExJQ0FfU1RBVEVfU1RBTEUQAyp5CgxTZXJ2aWNlU3RhdGUSGQoVU0VSVklDRV9TVEFURV9VTktOT1dOEAASGAoUU0VSVklDRV9TVEFURV9TRVJWRUQQARIZChVTRVJWSUNFX1NUQVRFX1BBUlRJQUwQAhIZChVTRVJWSUNFX1NUQVRFX1NUT1BQRUQQAyqZAQoOQ29tcG9uZW50U3RhdGUSGwoXQ09NUE9ORU5UX1NUQVRFX1VOS05PV04QABIWChJDT01QT05FTlRfU1RBVEVfVVAQARIYChRDT01QT05FTlRfU1RBVEVfRE9XThACEhoKFkNPTVBPTkVOVF9TVEFURV9GQUlMRUQQAxIcChhDT01QT05FTlRfU1RBVEVfSU1QQUlSRUQQBCqLAQoPU3VzcGVuc2lvbkNhdXNlEiAKHFNVU1BFTlNJT05fQ0FVU0VfVU5TUEVDSUZJRUQQABIdChlTVVNQRU5TSU9OX0NBVVNFX09QRVJBVE9SEAESHAoYU1VTUEVOU0lPTl9DQVVTRV9TVE9SQUdFEAISGQoVU1VTUEVOU0lPTl9DQVVTRV9MSU5LEAMyzQwKDEFkbWluU2VydmljZRJMCglHZXRTdGF0dXMSHi50d2luc3RvcmUudjEuR2V0U3RhdHVzUmVxdWVzdBofLnR3aW5zdG9yZS52MS5HZXRTdGF0dXNSZXNwb25zZRJPCgpMaXN0RXZlbnRzEh8udHdpbnN0b3JlLnYxLkxpc3RFdmVudHNSZXF1ZXN0GiAudHdpbnN0b3JlLnYxLkxpc3RFdmVudHNSZXNwb25zZRJPCgpMaXN0VG9rZW5zEh8udHdpbnN0b3JlLnYxLkxpc3RUb2tlbnNSZXF1ZXN0GiAudHdpbnN0b3JlLnYxLkxpc3RUb2tlbnNSZXNwb25zZRJVCgxMaXN0UmVzdG9yZXMSIS50d2luc3RvcmUudjEuTGlzdFJlc3RvcmVzUmVxdWVzdBoiLnR3aW5zdG9yZS52MS5MaXN0UmVzdG9yZXNSZXNwb25zZRJNCgtTZXREcmFpbmluZxIgLnR3aW5zdG9yZS52MS5TZXREcmFpbmluZ1JlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2USTQoLU2V0U2V0dGluZ3MSIC50d2luc3RvcmUudjEuU2V0U2V0dGluZ3NSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlEk0KC0NyZWF0ZVRva2VuEiAudHdpbnN0b3JlLnYxLkNyZWF0ZVRva2VuUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJNCgtSZXZva2VUb2tlbhIgLnR3aW5zdG9yZS52MS5SZXZva2VUb2tlblJlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2USTwoMQmVnaW5SZXN0b3JlEiEudHdpbnN0b3JlLnYxLkJlZ2luUmVzdG9yZVJlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2USUQoNRmluaXNoUmVzdG9yZRIiLnR3aW5zdG9yZS52MS5GaW5pc2hSZXN0b3JlUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJPCgxSZXBvcnRCYWNrdXASIS50d2luc3RvcmUudjEuUmVwb3J0QmFja3VwUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJPCgxGb3JnZXRCYWNrdXASIS50d2luc3RvcmUudjEuRm9yZ2V0QmFja3VwUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJRCg1BdWRpdFRyYW5zZmVyEiIudHdpbnN0b3JlLnYxLkF1ZGl0VHJhbnNmZXJSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlEk0KC0FkZEtleXNwYWNlEiAudHdpbnN0b3JlLnYxLkFkZEtleXNwYWNlUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJHCghBZGREaXNrcxIdLnR3aW5zdG9yZS52MS5BZGREaXNrc1JlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2USTQoLUmVtb3ZlRGlza3MSIC50d2luc3RvcmUudjEuUmVtb3ZlRGlza3NSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlEk0KC1JlcGxhY2VEaXNrEiAudHdpbnN0b3JlLnYxLlJlcGxhY2VEaXNrUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJPCgxTZXRTdXNwZW5kZWQSIS50d2luc3RvcmUudjEuU2V0U3VzcGVuZGVkUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJNCgtEZWNsYXJlTG9zdBIgLnR3aW5zdG9yZS52MS5EZWNsYXJlTG9zdFJlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2USSwoKQWNjZXB0TG9zcxIfLnR3aW5zdG9yZS52MS5BY2NlcHRMb3NzUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZWIGcHJvdG8z", [file_twinstore_v1_restore, file_twinstore_v1_settings]);
 
 /**
  * @generated from message twinstore.v1.RepairEstimate
@@ -428,6 +428,39 @@ export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
   messageDesc(file_twinstore_v1_admin, 4);
 
 /**
+ * The site runs, but no commit waits for it. Writes are saved in two disk groups of the other site.
+ *
+ * @generated from message twinstore.v1.MirroringSuspension
+ */
+export type MirroringSuspension = Message<"twinstore.v1.MirroringSuspension"> & {
+  /**
+   * @generated from field: twinstore.v1.SuspensionCause cause = 1;
+   */
+  cause: SuspensionCause;
+
+  /**
+   * The measurements that decided it, in words.
+   *
+   * @generated from field: string evidence = 2;
+   */
+  evidence: string;
+
+  /**
+   * The site receives the volumes' writes again, and returns once it has kept up with them.
+   *
+   * @generated from field: bool is_on_trial = 3;
+   */
+  isOnTrial: boolean;
+};
+
+/**
+ * Describes the message twinstore.v1.MirroringSuspension.
+ * Use `create(MirroringSuspensionSchema)` to create a new message.
+ */
+export const MirroringSuspensionSchema: GenMessage<MirroringSuspension> = /*@__PURE__*/
+  messageDesc(file_twinstore_v1_admin, 5);
+
+/**
  * @generated from message twinstore.v1.SiteStatus
  */
 export type SiteStatus = Message<"twinstore.v1.SiteStatus"> & {
@@ -501,6 +534,13 @@ export type SiteStatus = Message<"twinstore.v1.SiteStatus"> & {
    * @generated from field: repeated string takeover_obstacles = 51;
    */
   takeoverObstacles: string[];
+
+  /**
+   * Absent unless mirroring to this site is suspended.
+   *
+   * @generated from field: twinstore.v1.MirroringSuspension mirroring_suspension = 110;
+   */
+  mirroringSuspension?: MirroringSuspension;
 };
 
 /**
@@ -508,7 +548,7 @@ export type SiteStatus = Message<"twinstore.v1.SiteStatus"> & {
  * Use `create(SiteStatusSchema)` to create a new message.
  */
 export const SiteStatusSchema: GenMessage<SiteStatus> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 5);
+  messageDesc(file_twinstore_v1_admin, 6);
 
 /**
  * @generated from message twinstore.v1.ControllerStatus
@@ -549,7 +589,7 @@ export type ControllerStatus = Message<"twinstore.v1.ControllerStatus"> & {
  * Use `create(ControllerStatusSchema)` to create a new message.
  */
 export const ControllerStatusSchema: GenMessage<ControllerStatus> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 6);
+  messageDesc(file_twinstore_v1_admin, 7);
 
 /**
  * One reason why the cluster is not healthy, or, with HEALTH_OK, a notice.
@@ -594,7 +634,7 @@ export type HealthFinding = Message<"twinstore.v1.HealthFinding"> & {
  * Use `create(HealthFindingSchema)` to create a new message.
  */
 export const HealthFindingSchema: GenMessage<HealthFinding> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 7);
+  messageDesc(file_twinstore_v1_admin, 8);
 
 /**
  * Whether counters are being served. It needs no controller.
@@ -671,7 +711,7 @@ export type CounterService = Message<"twinstore.v1.CounterService"> & {
  * Use `create(CounterServiceSchema)` to create a new message.
  */
 export const CounterServiceSchema: GenMessage<CounterService> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 8);
+  messageDesc(file_twinstore_v1_admin, 9);
 
 /**
  * @generated from message twinstore.v1.VolumeSummary
@@ -767,7 +807,7 @@ export type VolumeSummary = Message<"twinstore.v1.VolumeSummary"> & {
  * Use `create(VolumeSummarySchema)` to create a new message.
  */
 export const VolumeSummarySchema: GenMessage<VolumeSummary> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 9);
+  messageDesc(file_twinstore_v1_admin, 10);
 
 /**
  * @generated from message twinstore.v1.GetStatusRequest
@@ -786,7 +826,7 @@ export type GetStatusRequest = Message<"twinstore.v1.GetStatusRequest"> & {
  * Use `create(GetStatusRequestSchema)` to create a new message.
  */
 export const GetStatusRequestSchema: GenMessage<GetStatusRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 10);
+  messageDesc(file_twinstore_v1_admin, 11);
 
 /**
  * @generated from message twinstore.v1.GetStatusResponse
@@ -909,7 +949,7 @@ export type GetStatusResponse = Message<"twinstore.v1.GetStatusResponse"> & {
  * Use `create(GetStatusResponseSchema)` to create a new message.
  */
 export const GetStatusResponseSchema: GenMessage<GetStatusResponse> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 11);
+  messageDesc(file_twinstore_v1_admin, 12);
 
 /**
  * @generated from message twinstore.v1.Event
@@ -960,7 +1000,7 @@ export type Event = Message<"twinstore.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 12);
+  messageDesc(file_twinstore_v1_admin, 13);
 
 /**
  * @generated from message twinstore.v1.ListEventsRequest
@@ -993,7 +1033,7 @@ export type ListEventsRequest = Message<"twinstore.v1.ListEventsRequest"> & {
  * Use `create(ListEventsRequestSchema)` to create a new message.
  */
 export const ListEventsRequestSchema: GenMessage<ListEventsRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 13);
+  messageDesc(file_twinstore_v1_admin, 14);
 
 /**
  * @generated from message twinstore.v1.ListEventsResponse
@@ -1019,7 +1059,7 @@ export type ListEventsResponse = Message<"twinstore.v1.ListEventsResponse"> & {
  * Use `create(ListEventsResponseSchema)` to create a new message.
  */
 export const ListEventsResponseSchema: GenMessage<ListEventsResponse> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 14);
+  messageDesc(file_twinstore_v1_admin, 15);
 
 /**
  * @generated from message twinstore.v1.ChangeResponse
@@ -1070,7 +1110,7 @@ export type ChangeResponse = Message<"twinstore.v1.ChangeResponse"> & {
  * Use `create(ChangeResponseSchema)` to create a new message.
  */
 export const ChangeResponseSchema: GenMessage<ChangeResponse> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 15);
+  messageDesc(file_twinstore_v1_admin, 16);
 
 /**
  * A draining disk or node moves its copies elsewhere in its site. A drained site hands over ownership.
@@ -1117,7 +1157,7 @@ export type SetDrainingRequest = Message<"twinstore.v1.SetDrainingRequest"> & {
  * Use `create(SetDrainingRequestSchema)` to create a new message.
  */
 export const SetDrainingRequestSchema: GenMessage<SetDrainingRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 16);
+  messageDesc(file_twinstore_v1_admin, 17);
 
 /**
  * @generated from message twinstore.v1.Token
@@ -1129,7 +1169,7 @@ export type Token = Message<"twinstore.v1.Token"> & {
   name: string;
 
   /**
-   * "reader", "writer" or "admin".
+   * "monitor", "backup", "reader", "writer" or "admin".
    *
    * @generated from field: string role = 2;
    */
@@ -1174,7 +1214,7 @@ export type Token = Message<"twinstore.v1.Token"> & {
  * Use `create(TokenSchema)` to create a new message.
  */
 export const TokenSchema: GenMessage<Token> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 17);
+  messageDesc(file_twinstore_v1_admin, 18);
 
 /**
  * @generated from message twinstore.v1.ListTokensRequest
@@ -1187,7 +1227,7 @@ export type ListTokensRequest = Message<"twinstore.v1.ListTokensRequest"> & {
  * Use `create(ListTokensRequestSchema)` to create a new message.
  */
 export const ListTokensRequestSchema: GenMessage<ListTokensRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 18);
+  messageDesc(file_twinstore_v1_admin, 19);
 
 /**
  * @generated from message twinstore.v1.ListTokensResponse
@@ -1204,7 +1244,7 @@ export type ListTokensResponse = Message<"twinstore.v1.ListTokensResponse"> & {
  * Use `create(ListTokensResponseSchema)` to create a new message.
  */
 export const ListTokensResponseSchema: GenMessage<ListTokensResponse> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 19);
+  messageDesc(file_twinstore_v1_admin, 20);
 
 /**
  * @generated from message twinstore.v1.CreateTokenRequest
@@ -1233,7 +1273,7 @@ export type CreateTokenRequest = Message<"twinstore.v1.CreateTokenRequest"> & {
  * Use `create(CreateTokenRequestSchema)` to create a new message.
  */
 export const CreateTokenRequestSchema: GenMessage<CreateTokenRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 20);
+  messageDesc(file_twinstore_v1_admin, 21);
 
 /**
  * @generated from message twinstore.v1.RevokeTokenRequest
@@ -1255,7 +1295,7 @@ export type RevokeTokenRequest = Message<"twinstore.v1.RevokeTokenRequest"> & {
  * Use `create(RevokeTokenRequestSchema)` to create a new message.
  */
 export const RevokeTokenRequestSchema: GenMessage<RevokeTokenRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 21);
+  messageDesc(file_twinstore_v1_admin, 22);
 
 /**
  * @generated from message twinstore.v1.AddKeyspaceRequest
@@ -1289,7 +1329,7 @@ export type AddKeyspaceRequest = Message<"twinstore.v1.AddKeyspaceRequest"> & {
  * Use `create(AddKeyspaceRequestSchema)` to create a new message.
  */
 export const AddKeyspaceRequestSchema: GenMessage<AddKeyspaceRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 22);
+  messageDesc(file_twinstore_v1_admin, 23);
 
 /**
  * Adds disks to a node, and the node itself if it is new. Repeating the request changes nothing.
@@ -1340,7 +1380,7 @@ export type AddDisksRequest = Message<"twinstore.v1.AddDisksRequest"> & {
  * Use `create(AddDisksRequestSchema)` to create a new message.
  */
 export const AddDisksRequestSchema: GenMessage<AddDisksRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 23);
+  messageDesc(file_twinstore_v1_admin, 24);
 
 /**
  * @generated from message twinstore.v1.AddDisksRequest.Disk
@@ -1362,7 +1402,7 @@ export type AddDisksRequest_Disk = Message<"twinstore.v1.AddDisksRequest.Disk"> 
  * Use `create(AddDisksRequest_DiskSchema)` to create a new message.
  */
 export const AddDisksRequest_DiskSchema: GenMessage<AddDisksRequest_Disk> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 23, 0);
+  messageDesc(file_twinstore_v1_admin, 24, 0);
 
 /**
  * Removes a disk, or a node with its disks, that holds no copy. Their ids and names are never used again.
@@ -1398,7 +1438,7 @@ export type RemoveDisksRequest = Message<"twinstore.v1.RemoveDisksRequest"> & {
  * Use `create(RemoveDisksRequestSchema)` to create a new message.
  */
 export const RemoveDisksRequestSchema: GenMessage<RemoveDisksRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 24);
+  messageDesc(file_twinstore_v1_admin, 25);
 
 /**
  * Fences the data of a disk that no volume depends on. An empty disk in its directory takes over its name.
@@ -1422,23 +1462,37 @@ export type ReplaceDiskRequest = Message<"twinstore.v1.ReplaceDiskRequest"> & {
  * Use `create(ReplaceDiskRequestSchema)` to create a new message.
  */
 export const ReplaceDiskRequestSchema: GenMessage<ReplaceDiskRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 25);
+  messageDesc(file_twinstore_v1_admin, 26);
 
 /**
- * A suspended node leaves every write set and keeps its data, so it can be stopped without a failover.
+ * A suspended node or site leaves every write set and keeps its data, so it can be stopped without a failover.
  *
  * @generated from message twinstore.v1.SetSuspendedRequest
  */
 export type SetSuspendedRequest = Message<"twinstore.v1.SetSuspendedRequest"> & {
   /**
+   * Exactly one of `node` and `site` is required.
+   *
    * @generated from field: string node = 1;
    */
   node: string;
 
   /**
+   * @generated from field: string site = 110;
+   */
+  site: string;
+
+  /**
    * @generated from field: bool is_suspended = 2;
    */
   isSuspended: boolean;
+
+  /**
+   * A resumed site rejoins the commit logs at once, without showing that it keeps up.
+   *
+   * @generated from field: bool skip_trial = 111;
+   */
+  skipTrial: boolean;
 
   /**
    * @generated from field: bool is_dry_run = 3;
@@ -1451,7 +1505,7 @@ export type SetSuspendedRequest = Message<"twinstore.v1.SetSuspendedRequest"> & 
  * Use `create(SetSuspendedRequestSchema)` to create a new message.
  */
 export const SetSuspendedRequestSchema: GenMessage<SetSuspendedRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 26);
+  messageDesc(file_twinstore_v1_admin, 27);
 
 /**
  * Fences the data of disks that are out of service, or the earlier data of working disks that were emptied,
@@ -1485,7 +1539,7 @@ export type DeclareLostRequest = Message<"twinstore.v1.DeclareLostRequest"> & {
  * Use `create(DeclareLostRequestSchema)` to create a new message.
  */
 export const DeclareLostRequestSchema: GenMessage<DeclareLostRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 27);
+  messageDesc(file_twinstore_v1_admin, 28);
 
 /**
  * Restarts volumes that cannot recover with everything that the working disks hold. Other writes are lost. It
@@ -1526,7 +1580,7 @@ export type AcceptLossRequest = Message<"twinstore.v1.AcceptLossRequest"> & {
  * Use `create(AcceptLossRequestSchema)` to create a new message.
  */
 export const AcceptLossRequestSchema: GenMessage<AcceptLossRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 28);
+  messageDesc(file_twinstore_v1_admin, 29);
 
 /**
  * @generated from enum twinstore.v1.Health
@@ -1656,7 +1710,7 @@ export enum ComponentState {
   FAILED = 3,
 
   /**
-   * A site that has lost half of its disk groups, or a controller that runs and does not vote.
+   * A site that has lost half of its disk groups or is on trial, or a controller that runs and does not vote.
    *
    * @generated from enum value: COMPONENT_STATE_IMPAIRED = 4;
    */
@@ -1668,6 +1722,41 @@ export enum ComponentState {
  */
 export const ComponentStateSchema: GenEnum<ComponentState> = /*@__PURE__*/
   enumDesc(file_twinstore_v1_admin, 3);
+
+/**
+ * @generated from enum twinstore.v1.SuspensionCause
+ */
+export enum SuspensionCause {
+  /**
+   * @generated from enum value: SUSPENSION_CAUSE_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * @generated from enum value: SUSPENSION_CAUSE_OPERATOR = 1;
+   */
+  OPERATOR = 1,
+
+  /**
+   * Most of the site's disks are far slower than the other site's.
+   *
+   * @generated from enum value: SUSPENSION_CAUSE_STORAGE = 2;
+   */
+  STORAGE = 2,
+
+  /**
+   * The link between the sites carries less than is written.
+   *
+   * @generated from enum value: SUSPENSION_CAUSE_LINK = 3;
+   */
+  LINK = 3,
+}
+
+/**
+ * Describes the enum twinstore.v1.SuspensionCause.
+ */
+export const SuspensionCauseSchema: GenEnum<SuspensionCause> = /*@__PURE__*/
+  enumDesc(file_twinstore_v1_admin, 4);
 
 /**
  * @generated from service twinstore.v1.AdminService

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "common/timing.h"
+
+namespace twinstore {
+
+// The time for which a condition has held, less the time for which it has not. Unlike an unbroken period, it
+// is neither reset by one good sample nor filled by occasional bad ones.
+class EvidenceTimer {
+ public:
+  // Returns whether the condition holds, and that time has reached `period`.
+  bool add_sample(bool holds, Time now, Duration period) {
+    // A longer gap between samples is a pause of a process, and no evidence.
+    const Duration elapsed = std::min(now - std::exchange(sample_time_, now).value_or(now), 2 * kDelayWindow);
+    total_ = std::clamp(total_ + (holds ? elapsed : -elapsed), 0ns, period);
+    return holds && total_ == period;
+  }
+
+ private:
+  std::optional<Time> sample_time_;
+  Duration total_{};
+};
+
+}  // namespace twinstore
