@@ -162,13 +162,24 @@ def is_snapshot_refusal(call: Call) -> bool:
     return call.result == "resource_exhausted" and "open snapshots" in call.response["message"]
 
 
+def spans_site_failure(history: History, start: float, end: float) -> bool:
+    """Whether the period overlaps a site failure, an outage or the rejoining after one."""
+    return any(
+        window.start - STATUS_GRACE_S < end and start < window.end + REJOIN_S
+        for window in history.windows
+        if window.is_single_site or window.is_outage
+    )
+
+
 def check_durability(history: History, transactions: dict[str, Transaction]) -> Iterator[Violation]:
     windows = [window for window in history.windows if window.is_single_site]
     for transaction in transactions.values():
         if not transaction.is_committed:
             continue
         labels = [reply.response.get("durability") for reply in transaction.outcome_reports]
-        if len(set(labels)) > 1:
+        # A report is a lower bound, which may change only if a site failed while the record was in flight.
+        end = max(reply.end for reply in transaction.outcome_reports)
+        if len(set(labels)) > 1 and not spans_site_failure(history, transaction.start, end):
             yield "durability-label", f"transaction {transaction.id} has durabilities {labels}"
         for reply in transaction.outcome_reports:
             label = reply.response.get("durability")
@@ -182,9 +193,8 @@ def check_durability(history: History, transactions: dict[str, Transaction]) -> 
 
 def count_unexplained_labels(history: History, transactions: list[Transaction]) -> int:
     """Counts the first replies without DURABILITY_TWO_SITES, outside site failures, outages and the rejoining."""
-    windows = [window for window in history.windows if window.is_single_site or window.is_outage]
     return sum(
-        not any(window.start - STATUS_GRACE_S < reply.end and start < window.end + REJOIN_S for window in windows)
+        not spans_site_failure(history, start, reply.end)
         for start, reply in ((transaction.start, transaction.replies[0]) for transaction in transactions)
         if reply.response.get("durability") != "DURABILITY_TWO_SITES"
     )

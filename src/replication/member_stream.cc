@@ -17,17 +17,7 @@ MemberStream::MemberStream(const NodeContext& context, Replica& replica, const w
       owner_node_(context.map.get_disk(config.owner()).node()),
       is_in_sync_(find_member(config, replica.get_disk().id)->is_in_sync()) {}
 
-void MemberStream::raise_two_site_version(uint64_t version) {
-  // The version refers to the owner's lineage.
-  if (next_index_ == 0 || version <= replica_.get_two_site_version()) return;
-  replica_.write_two_site_version(version, lifetime_.bind([this, version] {
-    synced_two_site_version_ = version;
-    send_ack(false);
-  }));
-}
-
 void MemberStream::handle_append(wire::Append& append) {
-  if (append.is_sync_notice()) return raise_two_site_version(append.two_site_version());
   if (next_index_ == 0 && append.has_lineage()) {
     replica_.adopt_lineage(append.lineage());
     next_index_ = append.first_index();
@@ -38,7 +28,6 @@ void MemberStream::handle_append(wire::Append& append) {
     return;
   }
 
-  raise_two_site_version(append.two_site_version());
   std::vector<LogEntry> entries;
   for (; next_index_ < append.first_index() + append.entries_size(); ++next_index_) {
     std::string& payload = *append.mutable_entries(static_cast<int>(next_index_ - append.first_index()));
@@ -47,9 +36,7 @@ void MemberStream::handle_append(wire::Append& append) {
   }
   commit_index_ = std::max(commit_index_, append.commit_index());
   if (!append.entries().empty()) {
-    replica_.append(std::move(entries), lifetime_.bind([this, index = next_index_ - 1,
-                                                        version = replica_.get_two_site_version()] {
-      synced_two_site_version_ = version;
+    replica_.append(std::move(entries), lifetime_.bind([this, index = next_index_ - 1] {
       synced_index_ = index;
       send_ack(false);
     }));
@@ -68,7 +55,6 @@ void MemberStream::send_ack(bool needs_restart) {
   ack.set_disk(replica_.get_disk().id);
   ack.set_incarnation(replica_.get_disk().incarnation);
   ack.set_synced_index(synced_index_);
-  ack.set_two_site_version(synced_two_site_version_);
   ack.set_commit_index(commit_index_);
   ack.set_is_complete(!is_in_sync_ && has_started() && replica_.is_complete());
   ack.set_needs_restart(needs_restart);

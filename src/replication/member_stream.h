@@ -18,7 +18,6 @@ class MemberStream {
   [[nodiscard]] bool has_started() const { return synced_index_ != 0; }
 
  private:
-  void raise_two_site_version(uint64_t version);
   void send_ack(bool needs_restart);
 
   const NodeContext& context_;
@@ -29,7 +28,6 @@ class MemberStream {
   // 0 until the owner's lineage arrives.
   LogIndex next_index_ = 0;
   LogIndex synced_index_ = 0;
-  uint64_t synced_two_site_version_ = 0;
   LogIndex commit_index_ = 0;
   Time next_completion_ack_time_{};
   Lifetime lifetime_;

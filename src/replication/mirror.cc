@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/check.h"
-#include "replication/durability_history.h"
 #include "replication/entry_body.h"
 #include "replication/recovery_evidence.h"
 
@@ -18,33 +17,15 @@ constexpr Duration kMaxProbeTimeout = 1s;
 // An idle volume sends its commit index after this long, so that members can apply the last entries.
 constexpr Duration kIdleCommitDelay = 500ms;
 
-// The highest version in the applied state and in the entries through `last_index`.
-uint64_t compute_max_version(const Replica& replica, LogIndex last_index) {
+// The highest version in the applied state and in the unapplied entries.
+uint64_t compute_max_version(const Replica& replica) {
   const StateMachine& state = replica.get_state_machine();
   uint64_t max_version = state.get_max_version();
   for (const LogEntry& entry : replica.get_unapplied()) {
-    if (entry.index > last_index) break;
     for (const uint64_t version : state.list_versions(decode_entry_body(*entry.payload).command))
       max_version = std::max(max_version, version);
   }
   return max_version;
-}
-
-// The two_site_version of a lineage of 0.2.0, which has none: the highest version that is known to be
-// committed, if both sites had all committed records in the epoch of the last entry. Otherwise 0.
-uint64_t infer_two_site_version(const ClusterMap& map, const Replica& replica) {
-  const auto& configs = map.get_volume(replica.get_volume()).history();
-  const auto config =
-      std::ranges::find(configs, get_epoch_at(replica.get_lineage(), replica.get_contiguous_index()),
-                        &wire::VolumeConfig::epoch);
-  if (config == configs.end() || config->has_single_site_writes() ||
-      get_write_durability(map, *config) != v1::DURABILITY_TWO_SITES) {
-    return 0;
-  }
-  LogIndex commit_index = 0;
-  for (const LogEntry& entry : replica.get_unapplied())
-    commit_index = std::max(commit_index, decode_entry_body(*entry.payload).commit_index);
-  return compute_max_version(replica, commit_index);
 }
 
 // Discards the records that a sole in-sync member lacked, and so its snapshots (L17). Empty if there is none.
@@ -76,16 +57,7 @@ void Mirror::start_epoch() {
                                          config_.epoch(), get_epoch_nonce(config_));
   const auto in_sync_count = std::ranges::count_if(config_.members(), &wire::Member::is_in_sync);
   if (in_sync_count == std::ssize(get_copy_disks(volume))) prune_lineage(lineage, get_commit_index());
-  if (is_commit_log(replica_.get_volume())) {
-    if (!lineage.has_durability())
-      lineage.mutable_durability()->set_two_site_version(infer_two_site_version(context_.map, replica_));
-    update_durability_history(*lineage.mutable_durability());
-  }
   replica_.adopt_lineage(std::move(lineage));
-  // Every member syncs the lineage before the epoch start.
-  local_synced_version_ = synced_two_site_version_ = replica_.get_two_site_version();
-  uncommitted_versions_.clear();
-  for (const LogEntry& entry : replica_.get_unapplied()) track_entry(entry);
   // A syncing member's gap may end here, and a salvage then needs the state (L10).
   const bool has_syncing_member = in_sync_count < config_.members_size();
   std::string command = make_discard_command(volume, replica_);
@@ -98,38 +70,15 @@ void Mirror::start_epoch() {
     Follower follower{.disk = member.disk(),
                       .node = context_.map.get_disk(member.disk()).node(),
                       .incarnation = member.incarnation(),
-                      .synced_two_site_version = synced_two_site_version_,
                       .probe_timeout = kFirstProbeTimeout};
     const SiteId site = context_.map.get_disk_site(member.disk());
     const auto relay = std::ranges::find(
         followers_, site, [&](const Follower& other) { return context_.map.get_disk_site(other.disk); });
-    follower.is_remote = site != context_.map.get_disk_site(config_.owner());
-    if (follower.is_remote && relay != followers_.end()) follower.relay_node = relay->node;
+    const bool is_remote = site != context_.map.get_disk_site(config_.owner());
+    if (is_remote && relay != followers_.end()) follower.relay_node = relay->node;
     followers_.push_back(follower);
   }
   restart_stream(nullptr);
-}
-
-void Mirror::update_durability_history(wire::DurabilityHistory& history) const {
-  const StateMachine& state = replica_.get_state_machine();
-  const uint64_t last_version = compute_max_version(replica_, replica_.get_contiguous_index());
-  truncate_single_site_ranges(history, last_version);
-  // A former member may have learned of the other site's sync before its own finished.
-  history.set_two_site_version(
-      std::min(history.two_site_version(), compute_max_version(replica_, replica_.get_last().index)));
-  // A salvage and release 0.2.0 apply records that the history does not cover.
-  const bool has_uncovered_records =
-      config_.has_single_site_writes() && state.get_max_version() > history.two_site_version();
-  if (durability_ == v1::DURABILITY_TWO_DISK_GROUPS || has_uncovered_records) open_single_site_range(history);
-  if (durability_ == v1::DURABILITY_TWO_SITES) close_single_site_range(history, last_version);
-  prune_single_site_ranges(history, state);
-}
-
-void Mirror::track_entry(const LogEntry& entry) {
-  if (!is_commit_log(replica_.get_volume()) || durability_ != v1::DURABILITY_TWO_SITES) return;
-  const std::vector<uint64_t> versions =
-      replica_.get_state_machine().list_versions(decode_entry_body(*entry.payload).command);
-  if (!versions.empty()) uncommitted_versions_.push_back({entry.index, versions.back()});
 }
 
 LogEntry Mirror::append_locally(std::string command) {
@@ -138,12 +87,10 @@ LogEntry Mirror::append_locally(std::string command) {
       std::make_shared<const std::string>(encode_entry_body(std::move(command), get_commit_index()))};
   replica_.append({entry}, lifetime_.bind([this, index = entry.index] {
     local_synced_index_ = index;
-    announce_syncs();
     advance_commit();
     on_local_sync_();
   }));
   TWINSTORE_CHECK(replica_.get_contiguous_index() == entry.index);
-  track_entry(entry);
   return entry;
 }
 
@@ -181,7 +128,6 @@ Mirror::AddressedAppends Mirror::address_appends(std::span<const Follower> recip
         *(shared != messages.end() ? *shared
                                    : messages.emplace_back(recipient.get_next_hop(), wire::PeerMessage()))
              .second.mutable_append();
-    append.set_two_site_version(get_announced_version(recipient));
     if (recipient.relay_node == 0) {
       append.set_disk(recipient.disk);
       append.set_incarnation(recipient.incarnation);
@@ -221,58 +167,6 @@ void Mirror::send_entries(Follower* follower, LogIndex first_index, LogIndex las
   }
 }
 
-uint64_t Mirror::find_max_version(LogIndex index) const {
-  const auto next = std::ranges::upper_bound(uncommitted_versions_, index, {}, &EntryVersion::index);
-  return next == uncommitted_versions_.begin() ? 0 : std::prev(next)->max_version;
-}
-
-uint64_t Mirror::get_announced_version(const Follower& follower) const {
-  return follower.is_remote ? local_synced_version_ : replica_.get_two_site_version();
-}
-
-bool Mirror::is_up_to_date(const Follower& follower) const {
-  return follower.synced_index >= replica_.get_contiguous_index() &&
-         follower.synced_two_site_version >= get_announced_version(follower);
-}
-
-void Mirror::announce_syncs() {
-  if (const uint64_t version = find_max_version(local_synced_index_); version > local_synced_version_) {
-    send_sync_notice(true, version);
-    local_synced_version_ = version;
-  }
-  LogIndex remote_index = 0;
-  for (const Follower& follower : followers_) {
-    if (follower.is_remote) remote_index = std::max(remote_index, follower.synced_index);
-  }
-  const uint64_t version = find_max_version(std::min(remote_index, local_synced_index_));
-  if (version <= replica_.get_two_site_version()) return;
-  send_sync_notice(false, version);
-  replica_.write_two_site_version(version, lifetime_.bind([this, version] {
-    synced_two_site_version_ = std::max(synced_two_site_version_, version);
-    advance_commit();
-    on_local_sync_();
-  }));
-}
-
-// If it is lost, the next Append or probe repeats the version.
-void Mirror::send_sync_notice(bool is_remote, uint64_t version) {
-  absl::InlinedVector<Follower, 2> recipients;
-  for (Follower& follower : followers_) {
-    if (follower.is_remote != is_remote) continue;
-    if (is_up_to_date(follower)) follower.last_progress_time = context_.runtime.now();
-    recipients.push_back(follower);
-  }
-  for (auto& [node, message] : address_appends(recipients)) {
-    message.set_required_revision(config_.revision());
-    wire::Append& append = *message.mutable_append();
-    append.set_volume(replica_.get_volume());
-    append.set_epoch(config_.epoch());
-    append.set_two_site_version(version);
-    append.set_is_sync_notice(true);
-    context_.transport.send(node, Lane::kData, std::move(message));
-  }
-}
-
 void Mirror::handle_ack(const wire::AppendAck& ack) {
   const auto follower = std::ranges::find(followers_, ack.disk(), &Follower::disk);
   if (ack.epoch() != config_.epoch() || follower == followers_.end() ||
@@ -290,30 +184,17 @@ void Mirror::handle_ack(const wire::AppendAck& ack) {
   }
   follower->is_complete |= ack.is_complete();
   follower->commit_index = std::max(follower->commit_index, ack.commit_index());
-  if (ack.synced_index() <= follower->synced_index &&
-      ack.two_site_version() <= follower->synced_two_site_version)
-    return;
-  follower->synced_index = std::max(follower->synced_index, ack.synced_index());
-  follower->synced_two_site_version = std::max(follower->synced_two_site_version, ack.two_site_version());
+  if (ack.synced_index() <= follower->synced_index) return;
+  follower->synced_index = ack.synced_index();
   follower->last_progress_time = now;
   follower->probe_timeout = kFirstProbeTimeout;
-  announce_syncs();
   advance_commit();
 }
 
 void Mirror::advance_commit() {
   LogIndex index = local_synced_index_;
-  uint64_t two_site_version = synced_two_site_version_;
-  for (const Follower& follower : followers_) {
-    index = std::min(index, follower.synced_index);
-    two_site_version = std::min(two_site_version, follower.synced_two_site_version);
-  }
-  const auto uncovered =
-      std::ranges::upper_bound(uncommitted_versions_, two_site_version, {}, &EntryVersion::max_version);
-  if (uncovered != uncommitted_versions_.end()) index = std::min(index, uncovered->index - 1);
+  for (const Follower& follower : followers_) index = std::min(index, follower.synced_index);
   if (index < epoch_start_index_ || durability_ == v1::DURABILITY_UNSPECIFIED) return;
-  while (!uncommitted_versions_.empty() && uncommitted_versions_.front().index <= index)
-    uncommitted_versions_.pop_front();
   replica_.advance_commit(index);
   is_serving_ = true;
 }
@@ -333,7 +214,7 @@ void Mirror::tick() {
   const Time now = context_.runtime.now();
   const LogIndex last_index = replica_.get_contiguous_index();
   for (Follower& follower : followers_) {
-    if (is_up_to_date(follower)) {
+    if (follower.synced_index >= last_index) {
       if (follower.commit_index < get_commit_index() && now - follower.last_send_time >= kIdleCommitDelay) {
         send_entries(&follower, last_index + 1, last_index, false);
       }
@@ -364,8 +245,7 @@ bool Mirror::may_lack_recoverable_records() const {
 }
 
 void Mirror::fill_report(wire::VolumeReport& report) const {
-  if (may_lack_recoverable_records())
-    report.set_first_absent_version(compute_max_version(replica_, replica_.get_contiguous_index()) + 1);
+  if (may_lack_recoverable_records()) report.set_first_absent_version(compute_max_version(replica_) + 1);
   if (get_commit_index() < epoch_start_index_) return;
   report.set_is_activated(true);
   for (const wire::Member& member : config_.members()) {

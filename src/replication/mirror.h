@@ -2,7 +2,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <deque>
 #include <span>
 #include <vector>
 
@@ -12,8 +11,7 @@
 namespace twinstore {
 
 // The owner's side of mirroring, for as long as this disk's incarnation owns the volume without a break.
-// An entry commits when every member has synced it in the current epoch. In a commit log with members in both
-// sites, every member must also have synced the fact that the other site has it (L10).
+// An entry commits when every member has synced it in the current epoch.
 class Mirror {
  public:
   // The replica is complete, and older epochs are sealed. `on_local_sync` runs
@@ -36,9 +34,6 @@ class Mirror {
   [[nodiscard]] bool is_backlogged() const;
   [[nodiscard]] const wire::VolumeConfig& get_config() const { return config_; }
   [[nodiscard]] v1::Durability get_durability() const { return durability_; }
-  [[nodiscard]] const wire::DurabilityHistory& get_durability_history() const {
-    return replica_.get_lineage().durability();
-  }
   void fill_report(wire::VolumeReport& report) const;
   // Whether this is a commit log's sole in-sync member, and a recovery without it could still commit a record
   // that it lacks.
@@ -52,9 +47,7 @@ class Mirror {
     Incarnation incarnation = 0;
     // The node that forwards this follower's messages; 0 if they go directly.
     NodeId relay_node = 0;
-    bool is_remote = false;
     LogIndex synced_index = 0;
-    uint64_t synced_two_site_version = 0;
     LogIndex commit_index = 0;
     bool is_complete = false;
     Time last_send_time{};
@@ -64,11 +57,6 @@ class Mirror {
     Duration probe_timeout{};
 
     [[nodiscard]] NodeId get_next_hop() const { return relay_node != 0 ? relay_node : node; }
-  };
-
-  struct EntryVersion {
-    LogIndex index = 0;
-    uint64_t max_version = 0;
   };
 
   using AddressedAppends = absl::InlinedVector<std::pair<NodeId, wire::PeerMessage>, 3>;
@@ -83,16 +71,6 @@ class Mirror {
   [[nodiscard]] bool is_queued_for_relay(const Follower& follower) const;
   [[nodiscard]] InFlightMessages::Id make_restart_id(const Follower& follower) const;
   void send_entries(Follower* follower, LogIndex first_index, LogIndex last_index, bool with_lineage);
-  void update_durability_history(wire::DurabilityHistory& history) const;
-  void track_entry(const LogEntry& entry);
-  // The highest version in `uncommitted_versions_` through `index`, or 0.
-  [[nodiscard]] uint64_t find_max_version(LogIndex index) const;
-  // The two_site_version that `follower` must sync.
-  [[nodiscard]] uint64_t get_announced_version(const Follower& follower) const;
-  [[nodiscard]] bool is_up_to_date(const Follower& follower) const;
-  // Tells the followers of one site that the other has synced the records up to `version`.
-  void send_sync_notice(bool is_remote, uint64_t version);
-  void announce_syncs();
   void advance_commit();
   [[nodiscard]] LogIndex get_commit_index() const { return replica_.get_applied().index; }
 
@@ -105,10 +83,6 @@ class Mirror {
   std::vector<Follower> followers_;
   LogIndex epoch_start_index_ = 0;
   LogIndex local_synced_index_ = 0;
-  // The uncommitted entries with records, of a commit log with members in both sites.
-  std::deque<EntryVersion> uncommitted_versions_;
-  uint64_t local_synced_version_ = 0;
-  uint64_t synced_two_site_version_ = 0;
   bool is_serving_ = false;
   Lifetime lifetime_;
 };

@@ -133,12 +133,6 @@ void Replica::append(std::vector<LogEntry> entries, Task on_synced) {
                      }));
 }
 
-void Replica::write_two_site_version(uint64_t version, Task on_synced) {
-  lineage_.mutable_durability()->set_two_site_version(version);
-  disk_.store.write_metadata(volume_, lineage_.SerializeAsString());
-  disk_.store.append(volume_, {}, std::move(on_synced));
-}
-
 void Replica::append_fetched(std::vector<LogEntry> entries, Task on_synced) {
   ++volatile_repair_count_;
   append(std::move(entries), [this, on_synced = std::move(on_synced)] {

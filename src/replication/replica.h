@@ -52,9 +52,6 @@ class Replica {
   // Like append(), for entries that close a gap.
   void append_fetched(std::vector<LogEntry> entries, Task on_synced);
   void advance_commit(LogIndex commit_index);
-  // See wire::DurabilityHistory. The value may not be synced yet.
-  [[nodiscard]] uint64_t get_two_site_version() const { return lineage_.durability().two_site_version(); }
-  void write_two_site_version(uint64_t version, Task on_synced);
 
   // While set, stored entries are replayed only by replay_entries().
   void set_replay_paced(bool is_paced) { is_replay_paced_ = is_paced; }

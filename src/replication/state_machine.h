@@ -38,11 +38,6 @@ class StateMachine {
 
   // For a log whose uncommitted commands can be discarded: the versions that `command` commits at.
   [[nodiscard]] virtual std::vector<uint64_t> list_versions(std::string_view /*command*/) const { return {}; }
-  // Whether an applied command with a version in this inclusive range may still be reported to a client.
-  [[nodiscard]] virtual bool has_unreleased_record(uint64_t /*first_version*/,
-                                                   uint64_t /*last_version*/) const {
-    return false;
-  }
   // A command that cancels the earlier ones at `versions`, if it commits together with them.
   [[nodiscard]] virtual std::string make_discard_command(const std::vector<uint64_t>& /*versions*/) const {
     return {};

@@ -1,7 +1,6 @@
 #include "transaction/commit_log.h"
 
 #include "common/stored_message.h"
-#include "replication/durability_history.h"
 #include "transaction/split_outcome.h"
 #include "transaction/transaction_plan.h"
 
@@ -31,7 +30,7 @@ CommitLog::CommitLog(const NodeContext& node, HybridClock& clock, VolumeId id, M
     auto record = std::make_unique<const wire::CommitRecord>(parse_stored<wire::CommitRecord>(serialized));
     TWINSTORE_PROBE("commit_log.inherit_record");
     charge_record(*record);
-    start_delivery(std::move(record)).is_inherited = true;
+    start_delivery(std::move(record));
   }
 }
 
@@ -53,6 +52,7 @@ void CommitLog::append(RecordPointer record) {
 void CommitLog::commit_next_record() {
   TWINSTORE_CHECK(!uncommitted_.empty());
   const wire::CommitRecord& record = *uncommitted_.front();
+  durability_.record_commit(record.timestamp());
   wire::StoredOutcome outcome =
       make_outcome(start_delivery(std::move(uncommitted_.front())), record.outcome());
   uncommitted_.pop_front();
@@ -68,10 +68,8 @@ CommitLog::Delivery& CommitLog::start_delivery(RecordPointer record) {
   delivery.charge = get_charge(*delivery.record);
   delivery.resend_time = node_.runtime.now() + kResendInterval;
   const v1::Durability voted = delivery.record->outcome().response().durability();
-  delivery.durability =
-      voted == v1::DURABILITY_TWO_SITES && is_single_site_version(mirror_.get_durability_history(), timestamp)
-          ? v1::DURABILITY_TWO_DISK_GROUPS
-          : voted;
+  // A former owner may have known more, so this is a lower bound (D1).
+  delivery.durability = voted == v1::DURABILITY_TWO_SITES ? durability_.get_durability(timestamp) : voted;
   const size_t copy_count =
       std::ranges::count_if(delivery.record->parts(), &wire::CommitRecord::Part::stores_outcome);
   if (auto shared = split_outcome(delivery.record->outcome(), copy_count))
@@ -142,15 +140,13 @@ bool CommitLog::repeat_decision(AttemptId attempt, VolumeId volume) {
                              [&](const auto& record) { return AttemptId{record->attempt_id()} == attempt; });
 }
 
-// A record that was acknowledged in two sites stays until its volumes hold it in both (L10).
+// A record that any owner may report as in two sites stays until its volumes hold it in both (D2).
 bool CommitLog::retain_record(Delivery& delivery, VolumeId volume) {
   const wire::CommitRecord& record = *delivery.record;
   const auto part = std::ranges::find(record.parts(), volume, &wire::CommitRecord::Part::volume);
-  // A former owner's reply is unknown, and may have been as strong as the record allows.
-  const v1::Durability reported =
-      delivery.is_inherited ? record.outcome().response().durability() : delivery.durability;
+  const v1::Durability max_durability = record.outcome().response().durability();
   // A volume that only checked conditions had no say in the reply, and may be in one site for hours.
-  if (reported != v1::DURABILITY_TWO_SITES || part == record.parts().end() ||
+  if (max_durability != v1::DURABILITY_TWO_SITES || part == record.parts().end() ||
       (part->mutations().empty() && !part->stores_outcome())) {
     return false;
   }

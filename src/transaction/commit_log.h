@@ -45,14 +45,12 @@ class CommitLog final : private CommitLogState::Observer {
     v1::Durability durability = v1::DURABILITY_UNSPECIFIED;
     // From split_outcome(); null if every keyspace stores the whole outcome.
     std::unique_ptr<const wire::StoredOutcome> shared_outcome;
-    // The volumes that do not yet hold it as durably as the reply said.
+    // The volumes that do not yet hold it as durably as the record says.
     absl::InlinedVector<VolumeId, 8> waiting_volumes;
     Time resend_time{};
     CommitLogSpace::Charge charge;
     // It is counted in the space's retained bytes.
     bool is_retained = false;
-    // An earlier owner appended it.
-    bool is_inherited = false;
   };
 
   struct WaitingBarrier {
@@ -81,6 +79,7 @@ class CommitLog final : private CommitLogState::Observer {
   CommitLogState& state_;
   const CommitCallback on_commit_;
   CommandLog commands_;
+  DurabilityTracker durability_{mirror_, state_.get_max_version()};
   // In log order.
   std::deque<RecordPointer> uncommitted_;
   std::deque<WaitingBarrier> barriers_;

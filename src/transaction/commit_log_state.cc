@@ -41,11 +41,6 @@ std::vector<uint64_t> CommitLogState::list_versions(std::string_view command) co
   return versions;
 }
 
-bool CommitLogState::has_unreleased_record(uint64_t first_version, uint64_t last_version) const {
-  const auto record = records_.lower_bound(first_version);
-  return record != records_.end() && record->first <= last_version;
-}
-
 std::string CommitLogState::make_discard_command(const std::vector<uint64_t>& versions) const {
   wire::Release release;
   release.mutable_timestamps()->Assign(versions.begin(), versions.end());

@@ -27,7 +27,6 @@ class CommitLogState final : public StateMachine {
   [[nodiscard]] size_t get_retained_bytes() const override { return record_bytes_; }
   [[nodiscard]] uint64_t get_max_version() const override { return max_timestamp_; }
   [[nodiscard]] std::vector<uint64_t> list_versions(std::string_view command) const override;
-  [[nodiscard]] bool has_unreleased_record(uint64_t first_version, uint64_t last_version) const override;
   [[nodiscard]] std::string make_discard_command(const std::vector<uint64_t>& versions) const override;
 
   void set_observer(Observer* observer) { observer_ = observer; }

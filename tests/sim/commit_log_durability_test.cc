@@ -63,7 +63,7 @@ class CommitLogDurability : public CommitLogTest {
   NodeId coordinator = 0;
 };
 
-TEST_F(CommitLogDurability, L10ReplySaysTwoDiskGroupsIfTheLogLostASiteAfterTheVotes) {
+TEST_F(CommitLogDurability, D1ReplySaysTwoDiskGroupsIfTheLogLostASiteAfterTheVotes) {
   const std::vector<NodeId> south = get_cluster().list_nodes(kSouth);
   drop_messages(Message::kAppend, south);
   const PendingCommit pending = start_commit(make_insert("first"), coordinator, 10s);
@@ -73,21 +73,48 @@ TEST_F(CommitLogDurability, L10ReplySaysTwoDiskGroupsIfTheLogLostASiteAfterTheVo
 }
 
 // A retained record takes space for the whole outage, and its decision is repeated every second.
-TEST_F(CommitLogDurability, L10RecordThatWasAcknowledgedInOneSiteIsNotRetained) {
-  const std::vector<NodeId> south = get_cluster().list_nodes(kSouth);
-  drop_messages(Message::kAppend, south);
-  const PendingCommit pending = start_commit(make_insert("first"), coordinator, 10s);
-  run_for(20ms);
-  cut_power(south);
-  ASSERT_EQ(wait_for_commit(pending).value().durability(), v1::DURABILITY_TWO_DISK_GROUPS);
+TEST_F(CommitLogDurability, L10RecordThatWasAppendedInOneSiteIsNotRetained) {
+  cut_power(get_cluster().list_nodes(kSouth));
+  run_for(3s);
+  ASSERT_EQ(wait_for_commit(start_commit(make_insert("first"), coordinator)).value().durability(),
+            v1::DURABILITY_TWO_DISK_GROUPS);
   run_for(3s);
   const auto resend_count = count_messages(&Message::has_decision);
   run_for(3s);
   EXPECT_EQ(*resend_count, 0);
 }
 
-// South inherits the record from North's commit log, and has not been told that it committed.
-TEST_F(CommitLogDurability, L10ResendRepeatsTwoSitesAfterTheCoordinatorsSiteFails) {
+// The record says two sites, and commits in one. The log's next owner must not trust that label.
+TEST_F(CommitLogDurability, D1SuccessorSaysTwoDiskGroupsForARecordThatNeverCrossedTheLink) {
+  const std::vector<NodeId> south = get_cluster().list_nodes(kSouth);
+  const FaultId decisions = drop_messages(Message::kDecision);
+  drop_messages(Message::kAppend, south);
+  const v1::CommitRequest request = make_insert("first");
+  const PendingCommit pending = start_commit(request, coordinator, 10s);
+  run_for(20ms);
+  cut_power(south);
+  ASSERT_EQ(wait_for_commit(pending).value().durability(), v1::DURABILITY_TWO_DISK_GROUPS);
+  run_for(3s);
+  cut_power({coordinator});
+  run_for(3s);
+  get_network().remove_fault(decisions);
+  EXPECT_EQ(get_scenario().commit(request, kRecoveryTimeout).value().durability(),
+            v1::DURABILITY_TWO_DISK_GROUPS);
+}
+
+TEST_F(CommitLogDurability, D1SuccessorSaysTwoSitesWhileBothSitesWork) {
+  const FaultId decisions = drop_messages(Message::kDecision);
+  const v1::CommitRequest request = make_insert("first");
+  ASSERT_TRUE(commit_at(coordinator, request));
+  cut_power({coordinator});
+  run_for(3s);
+  get_network().remove_fault(decisions);
+  EXPECT_EQ(get_scenario().commit(request, kRecoveryTimeout).value().durability(), v1::DURABILITY_TWO_SITES);
+}
+
+// South cannot tell this record from one that North never synced, so the resend understates. The first reply
+// still holds: the invariants fail if the record is released to a volume that is in one site.
+TEST_F(CommitLogDurability, D2SuccessorRetainsARecordThatItReportsAsInOneSite) {
   const FaultId decisions = drop_messages(Message::kDecision);
   const v1::CommitRequest request = make_insert("first");
   ASSERT_EQ(wait_for_commit(start_commit(request, coordinator)).value().durability(),
@@ -95,7 +122,11 @@ TEST_F(CommitLogDurability, L10ResendRepeatsTwoSitesAfterTheCoordinatorsSiteFail
   cut_power(get_cluster().list_nodes(kNorth));
   get_network().remove_fault(decisions);
   get_scenario().require_progress(kFailoverTimeout);
-  EXPECT_EQ(get_scenario().commit(request).value().durability(), v1::DURABILITY_TWO_SITES);
+  EXPECT_EQ(get_scenario().commit(request).value().durability(), v1::DURABILITY_TWO_DISK_GROUPS);
+  run_for(3s);
+  const auto resend_count = count_messages(&Message::has_decision);
+  run_for(3s);
+  EXPECT_GT(*resend_count, 0);
 }
 
 class DurabilityAfterBlackout : public CommitLogDurability, public testing::WithParamInterface<SiteId> {
@@ -105,97 +136,45 @@ class DurabilityAfterBlackout : public CommitLogDurability, public testing::With
     start_cluster({.copies_per_site = 2});
     coordinator = find_coordinator();
   }
+
+  // Only the site in the parameter starts again.
+  v1::Durability resend_after_blackout(const v1::CommitRequest& request, FaultId fault) {
+    cut_power(get_cluster().list_nodes());
+    get_network().remove_fault(fault);
+    run_for(5s);
+    restart(get_cluster().list_nodes(GetParam()));
+    return get_scenario().commit(request, kRecoveryTimeout).value().durability();
+  }
 };
 
-TEST_P(DurabilityAfterBlackout, L10ResendRepeatsTwoSitesIfOnlyOneSiteRestarts) {
+TEST_P(DurabilityAfterBlackout, D2TwoSiteRecordIsRetainedIfOnlyOneSiteRestarts) {
   const FaultId decisions = drop_messages(Message::kDecision);
   const v1::CommitRequest request = make_insert("first");
   ASSERT_EQ(wait_for_commit(start_commit(request, coordinator)).value().durability(),
             v1::DURABILITY_TWO_SITES);
-  for (const SiteId site : {kNorth, kSouth}) cut_power(get_cluster().list_nodes(site));
-  get_network().remove_fault(decisions);
-  run_for(5s);
-  restart(get_cluster().list_nodes(GetParam()));
-  EXPECT_EQ(get_scenario().commit(request, kRecoveryTimeout).value().durability(), v1::DURABILITY_TWO_SITES);
+  EXPECT_EQ(resend_after_blackout(request, decisions), v1::DURABILITY_TWO_DISK_GROUPS);
+  run_for(3s);
+}
+
+TEST_P(DurabilityAfterBlackout, D1LastRecordThatTheOtherSiteLacksSaysTwoDiskGroups) {
+  const FaultId appends = drop_messages(Message::kAppend, get_cluster().list_nodes(1 - GetParam()));
+  start_commit(make_insert("first"), get_cluster().list_nodes(GetParam()).front());
+  run_for(100ms);
+  EXPECT_EQ(resend_after_blackout(make_insert("first"), appends), v1::DURABILITY_TWO_DISK_GROUPS);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sites, DurabilityAfterBlackout, testing::Values(kNorth, kSouth));
 
-// The parameter is the site that starts first after an upgrade from 0.2.0.
-class DurabilityAfterUpgrade : public DurabilityAfterBlackout {
- protected:
-  void SetUp() override {
-    DurabilityAfterBlackout::SetUp();
-    faults.push_back(drop_messages(Message::kDecision));
-  }
+// The parameter says whether the record is in flight when South fails, and so is labelled for two sites.
+class DurabilityAfterCatchUp : public CommitLogDurability, public testing::WithParamInterface<bool> {};
 
-  void commit_in_both_sites(const v1::CommitRequest& request) {
-    ASSERT_EQ(wait_for_commit(start_commit(request, coordinator)).value().durability(),
-              v1::DURABILITY_TWO_SITES);
-  }
-
-  // A lineage of 0.2.0 has no durability history.
-  v1::Durability resend_after_upgrade(const v1::CommitRequest& request, SiteId site) {
-    cut_power(get_cluster().list_nodes());
-    for (const FaultId fault : faults) get_network().remove_fault(fault);
-    run_for(5s);
-    for (const DiskId disk : get_cluster().list_nodes()) {
-      DiskImage image = get_cluster().get_disk(disk).get_image();
-      for (auto& [volume, log] : image.logs) {
-        if (get_cluster().get_map().find_volume(volume) == nullptr) continue;
-        wire::Lineage lineage;
-        EXPECT_TRUE(lineage.ParseFromString(log.metadata));
-        lineage.clear_durability();
-        log.metadata = lineage.SerializeAsString();
-      }
-      get_cluster().get_disk(disk).restore_image(image);
-    }
-    restart(get_cluster().list_nodes(site));
-    return get_scenario().commit(request, kRecoveryTimeout).value().durability();
-  }
-
-  std::vector<FaultId> faults;
-};
-
-TEST_P(DurabilityAfterUpgrade, L10ResendRepeatsTwoSitesForARecordThatIsKnownToBeCommitted) {
-  commit_in_both_sites(make_insert("first"));
-  commit_in_both_sites(make_insert("second", "north/y"));
-  EXPECT_EQ(resend_after_upgrade(make_insert("first"), GetParam()), v1::DURABILITY_TWO_SITES);
-}
-
-TEST_P(DurabilityAfterUpgrade, L10RecordThatOneSiteCommittedSaysTwoDiskGroups) {
-  const std::vector<NodeId> other_nodes = get_cluster().list_nodes(1 - GetParam());
-  const NodeId node = get_cluster().list_nodes(GetParam()).front();
-  faults.push_back(drop_messages(Message::kAppend, other_nodes));
-  const PendingCommit pending = start_commit(make_insert("first"), node, 10s);
-  run_for(100ms);
-  cut_power(other_nodes);
-  ASSERT_EQ(wait_for_commit(pending).value().durability(), v1::DURABILITY_TWO_DISK_GROUPS);
-  ASSERT_TRUE(commit_at(node, make_insert("second", "north/y")));
-  EXPECT_EQ(resend_after_upgrade(make_insert("first"), GetParam()), v1::DURABILITY_TWO_DISK_GROUPS);
-}
-
-TEST_P(DurabilityAfterUpgrade, L10LastRecordThatTheOtherSiteLacksSaysTwoDiskGroups) {
-  faults.push_back(drop_messages(Message::kAppend, get_cluster().list_nodes(1 - GetParam())));
-  start_commit(make_insert("first"), get_cluster().list_nodes(GetParam()).front());
-  run_for(100ms);
-  EXPECT_EQ(resend_after_upgrade(make_insert("first"), GetParam()), v1::DURABILITY_TWO_DISK_GROUPS);
-}
-
-// Known issue E7. The site's disks cannot distinguish this case from the previous test's.
-TEST_P(DurabilityAfterUpgrade, L10ResendRepeatsTwoSitesForTheLastRecord) {
-  commit_in_both_sites(make_insert("first"));
-  ASSERT_EQ(resend_after_upgrade(make_insert("first"), GetParam()), v1::DURABILITY_TWO_DISK_GROUPS);
-  GTEST_SKIP() << "expected failure: the resend of the last commit of 0.2.0 reports a weaker durability";
-}
-
-INSTANTIATE_TEST_SUITE_P(Sites, DurabilityAfterUpgrade, testing::Values(kNorth, kSouth));
-
-TEST_F(CommitLogDurability, L10ResendRepeatsTwoDiskGroupsAfterTheOtherSiteCatchesUp) {
+// The invariants compare the stronger reply with the disks.
+TEST_P(DurabilityAfterCatchUp, D1ResendSaysNoMoreThanTheLabel) {
   const FaultId decisions = drop_messages(Message::kDecision);
   const std::vector<NodeId> south = get_cluster().list_nodes(kSouth);
   const v1::CommitRequest request = make_insert("first");
   cut_power(south);
+  if (!GetParam()) run_for(3s);
   ASSERT_EQ(wait_for_commit(start_commit(request, coordinator)).value().durability(),
             v1::DURABILITY_TWO_DISK_GROUPS);
   restart(south);
@@ -204,16 +183,12 @@ TEST_F(CommitLogDurability, L10ResendRepeatsTwoDiskGroupsAfterTheOtherSiteCatche
   cut_power({coordinator});
   get_network().remove_fault(decisions);
   EXPECT_EQ(get_scenario().commit(request, kRecoveryTimeout).value().durability(),
-            v1::DURABILITY_TWO_DISK_GROUPS);
+            GetParam() ? v1::DURABILITY_TWO_SITES : v1::DURABILITY_TWO_DISK_GROUPS);
 }
 
-TEST_F(CommitLogDurability, L10ProbeRepeatsALostSyncNotice) {
-  drop_selected_messages([](const Message& message) { return message.append().is_sync_notice(); });
-  EXPECT_EQ(wait_for_commit(start_commit(make_insert("first"), coordinator)).value().durability(),
-            v1::DURABILITY_TWO_SITES);
-}
+INSTANTIATE_TEST_SUITE_P(Labels, DurabilityAfterCatchUp, testing::Bool());
 
-TEST_F(CommitLogDurability, L10InheritedRecordThatTheCoordinatorsSiteNeverSyncedSaysTwoDiskGroups) {
+TEST_F(CommitLogDurability, D1InheritedRecordThatTheCoordinatorsSiteNeverSyncedSaysTwoDiskGroups) {
   const v1::CommitRequest request = make_put("first", "south/x", "first");
   for (const DiskId disk : get_cluster().list_nodes(kNorth)) get_cluster().get_disk(disk).hang();
   start_commit(request, coordinator, 200ms);
