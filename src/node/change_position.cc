@@ -21,25 +21,12 @@ constexpr size_t kExtraVolumeCount = 512;
 // A token has three integers of up to 10 bytes and a nonce for each volume, and a few more, in base64.
 size_t get_max_token_bytes(size_t volume_count) { return 256 + 46 * volume_count; }
 
-// A node of release 0.2.0 that reaches no copy returns a token's epochs and indexes, but drops its `nonces`.
-// A token therefore has that field only if a position is too large to pack with its nonce. From the highest
-// bit, a packed epoch has kPackedFlag, the nonce and the epoch's low bits. A packed index has the epoch's
-// other bits and the index.
+// A stored token without `nonces` may have them packed into its positions. From the highest bit, a packed
+// epoch has kPackedFlag, the nonce and the epoch's low bits. A packed index has the epoch's other bits and
+// the index.
 constexpr uint64_t kPackedFlag = uint64_t{1} << 63;
 constexpr uint64_t kLowEpochLimit = uint64_t{1} << 31;
 constexpr uint64_t kPackedIndexLimit = uint64_t{1} << 42;
-
-bool can_pack_nonce(const ChangePosition::Cursor& cursor) {
-  return cursor.last_read.index < kPackedIndexLimit &&
-         cursor.last_read.epoch / kLowEpochLimit <= UINT64_MAX / kPackedIndexLimit;
-}
-
-LogPosition pack_nonce(const ChangePosition::Cursor& cursor) {
-  if (cursor.nonce == 0) return cursor.last_read;
-  const auto [epoch, index] = cursor.last_read;
-  return {kPackedFlag + cursor.nonce * kLowEpochLimit + epoch % kLowEpochLimit,
-          epoch / kLowEpochLimit * kPackedIndexLimit + index};
-}
 
 void unpack_nonce(ChangePosition::Cursor& cursor) {
   const auto [epoch, index] = cursor.last_read;
@@ -151,12 +138,10 @@ std::string ChangePosition::format_token() const {
   token.set_complete_version(get_complete_version());
   token.set_next_volume_index(next_cursor_index);
   token.set_next_bytes(next_bytes);
-  const bool is_packed = std::ranges::all_of(cursors, can_pack_nonce);
   for (const Cursor& cursor : cursors) {
-    const LogPosition last_read = is_packed ? pack_nonce(cursor) : cursor.last_read;
-    token.add_epochs(last_read.epoch);
-    token.add_indexes(last_read.index);
-    if (!is_packed) token.add_nonces(cursor.nonce);
+    token.add_epochs(cursor.last_read.epoch);
+    token.add_indexes(cursor.last_read.index);
+    token.add_nonces(cursor.nonce);
     token.add_closed_offsets(cursor.closed_timestamp - token.complete_version());
   }
   return absl::WebSafeBase64Escape(token.SerializeAsString());

@@ -42,24 +42,21 @@ ClusterMap make_map(uint32_t volume_count) {
   return map;
 }
 
-TEST(PositionTokenTest, FeedTokenKeepsItsNoncesThroughAReleaseWithoutThatField) {
+TEST(PositionTokenTest, StoredFeedTokenWithAPackedNonceIsRead) {
   const ClusterMap map = make_map(2);
-  for (const LogPosition last_read : {LogPosition{3, 9}, {1'800'000'000'000'000, 1'000'000'000'000}}) {
-    v1::ReadChangesRequest request;
-    ChangePosition position = ChangePosition::parse_request(map, request).value();
-    position.cursors[1].last_read = last_read;
-    position.cursors[1].nonce = 0x89abcdef;
-    std::string bytes;
-    wire::ChangePosition token;
-    ASSERT_TRUE(absl::WebSafeBase64Unescape(position.format_token(), &bytes) && token.ParseFromString(bytes));
-    // `backup follow` of release 0.2.0 counts the volumes this way.
-    EXPECT_EQ(token.indexes_size(), 2);
-    token.clear_nonces();
-    request.set_token(absl::WebSafeBase64Escape(token.SerializeAsString()));
-    const ChangePosition::Cursor cursor = ChangePosition::parse_request(map, request).value().cursors[1];
-    EXPECT_EQ(cursor.last_read, last_read);
-    EXPECT_EQ(cursor.nonce, position.cursors[1].nonce);
-  }
+  v1::ReadChangesRequest request;
+  std::string bytes;
+  wire::ChangePosition token;
+  ASSERT_TRUE(absl::WebSafeBase64Unescape(ChangePosition::parse_request(map, request).value().format_token(),
+                                          &bytes) &&
+              token.ParseFromString(bytes));
+  token.clear_nonces();
+  token.set_epochs(1, uint64_t{1} << 63 | uint64_t{0x89abcdef} << 31 | 3);
+  token.set_indexes(1, uint64_t{5} << 42 | 9);
+  request.set_token(absl::WebSafeBase64Escape(token.SerializeAsString()));
+  const ChangePosition::Cursor cursor = ChangePosition::parse_request(map, request).value().cursors[1];
+  EXPECT_EQ(cursor.last_read, (LogPosition{uint64_t{5} << 31 | 3, 9}));
+  EXPECT_EQ(cursor.nonce, 0x89abcdef);
 }
 
 TEST(PositionTokenTest, FeedTokenHoldsEveryVolumeButNoMore) {

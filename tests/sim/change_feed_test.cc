@@ -403,9 +403,7 @@ TEST_F(ChangeFeedExpiryTest, ExpiresInAnotherHistoryWithTheSameEpochs) {
     ASSERT_TRUE(absl::WebSafeBase64Unescape(read_page().value().next_token(), &bytes));
     ASSERT_TRUE(tokens.emplace_back().ParseFromString(bytes));
   }
-  // The higher bits hold the nonce.
-  constexpr uint64_t kEpochMask = (uint64_t{1} << 31) - 1;
-  ASSERT_EQ(tokens[0].epochs(0) & kEpochMask, tokens[1].epochs(0) & kEpochMask);
+  ASSERT_EQ(tokens[0].epochs(0), tokens[1].epochs(0));
   ASSERT_LT(tokens[0].indexes(0), tokens[1].indexes(0));
   tokens[0].set_feed_hash(tokens[1].feed_hash());
   request_.set_token(absl::WebSafeBase64Escape(tokens[0].SerializeAsString()));
