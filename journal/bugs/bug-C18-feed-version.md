@@ -11,4 +11,4 @@ Model-written.
 | Fix | `ChangeReplyBuilder` reads ahead to the key's next change or a closed timestamp. A superseded value shows its version minus 1. An add that was alone on its key is marked in the log, and needs no such wait. After an abort the owner logs a closed timestamp at once, and later commits also bound the lookahead. Entries of 0.2.0 lack these marks, so a backlog from before the upgrade keeps the bug. |
 | Tests | `ChangeFeedTest` requires a lower version for each superseded value. 34 of its 40 cases fail without the fix. `AbortedAddTest` fails with the second version. |
 | Cost | Two bytes per logged add. If a concurrent add aborts, the owner logs one small command, at most one per tick. |
-| Expected failure | `ChangeReplyBuilderTest.ReleasedEntriesAreExpectedToGiveOneVersionTwoSums`. |
+| Later | [Entries without offsets](../decisions/missing-bounds.md) no longer have the bug. |

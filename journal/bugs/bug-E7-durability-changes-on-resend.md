@@ -23,5 +23,5 @@ Segment compaction drops the replaced lineages.
 6 to 19 of the last 500 resends were weaker. The first owner now infers the version from the entries that it knows to be committed, if the last entry's epoch had both sites.
 `DurabilityAfterUpgrade.L10ResendRepeatsTwoSitesForARecordThatIsKnownToBeCommitted` fails without that.
 
-**What remains.** A record beyond the commit index that 0.2.0 stored still counts as single-site. The site has the same disks whether the other site synced that record or not, so `TWO_SITES` could be false (`L10LastRecordThatTheOtherSiteLacksSaysTwoDiskGroups`).
-`L10ResendRepeatsTwoSitesForTheLastRecord` is the expected failure.
+**What remained.** A record beyond the commit index that 0.2.0 stored still counted as single-site. The site has the same disks whether the other site synced that record or not, so `TWO_SITES` could be false.
+The mechanism and its promise were later [deleted](../decisions/one-sync.md).

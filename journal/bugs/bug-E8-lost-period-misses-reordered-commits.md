@@ -9,6 +9,4 @@ A late decision therefore put a lost write before the start, or ended the period
 
 **Test.** `LostPeriodCoversCommitsThatAreLoggedOutOfVersionOrder`.
 
-**Cost.** A few bytes in each logged commit, and one ordered-set entry for each open vote. Entries of 0.2.0 have no bounds, so a period that starts or ends at one can still be too short.
-
-**Expected failure.** `LostPeriodTest.PeriodAfterAReleasedEntryIsExpectedToStartAboveALostVersion`.
+**Cost.** A few bytes in each logged commit, and one ordered-set entry for each open vote. [Entries without bounds](../decisions/missing-bounds.md) neither start nor end a period.

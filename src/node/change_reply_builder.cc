@@ -51,6 +51,7 @@ DecodedEntry decode_entry(const LogEntry& entry, const wire::ChangeRead& read, c
     if (kind == CommandKind::kCommit) {
       const auto commit = parse_stored<wire::Commit>(message);
       add_changes(commit, read, keyspace, decoded);
+      if (commit.later_commit_offset() == 0) return;
       decoded.resolved_timestamp =
           std::max(decoded.resolved_timestamp, commit.timestamp() - commit.later_commit_offset() - 1);
     } else if (kind == CommandKind::kSnapshotStep) {

@@ -347,7 +347,7 @@ void Replica::apply_salvaged(const LogEntry& entry, std::string_view command) {
   collect_absent_versions(presalvage_configs_, state_machine_, entry, absent_versions);
   if (!absent_versions.empty())
     state_machine_.apply(state_machine_.make_discard_command(absent_versions), cells_);
-  const uint64_t version = state_machine_.get_max_version();
+  const uint64_t version = state_machine_.get_max_earlier_version();
   if (header_.salvage().has_lost_period() && header_.salvage().lost_period().end_micros() == 0 &&
       version > previous_version) {
     header_.mutable_salvage()->mutable_lost_period()->set_end_micros(version);

@@ -33,6 +33,9 @@ class StateMachine {
   [[nodiscard]] virtual uint64_t get_max_version() const = 0;
   // No command after the applied ones commits at a lower version.
   [[nodiscard]] virtual uint64_t get_min_later_version() const { return get_max_version(); }
+  // As of the last applied command that states it: no command before that one, even if a salvage has skipped
+  // it, commits at a higher version.
+  [[nodiscard]] virtual uint64_t get_max_earlier_version() const { return get_max_version(); }
   // A salvage has copied cells with versions up to `version`.
   virtual void raise_max_version(uint64_t /*version*/) {}
 

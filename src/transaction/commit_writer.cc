@@ -19,8 +19,8 @@ CommitWriter::~CommitWriter() { owner_.state.set_observer(nullptr); }
 void CommitWriter::write_commit(wire::Commit commit) {
   owner_.clock.observe(commit.timestamp());
   // A takeover replays its commits in timestamp order, before any vote.
-  if (!owner_.vote_timestamps.empty())
-    commit.set_later_commit_offset(commit.timestamp() - *owner_.vote_timestamps.begin());
+  commit.set_later_commit_offset(
+      owner_.vote_timestamps.empty() ? 1 : commit.timestamp() - *owner_.vote_timestamps.begin());
   owner_.max_logged_timestamp = std::max(owner_.max_logged_timestamp, commit.timestamp());
   commit.set_earlier_commit_offset(owner_.max_logged_timestamp - commit.timestamp());
   owner_.records.add_sums(commit);

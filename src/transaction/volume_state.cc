@@ -33,7 +33,10 @@ void VolumeState::apply(std::string_view command, CellBuffer& cells) {
 void VolumeState::apply_commit(const wire::Commit& commit, CellBuffer& cells) {
   // The offset matters only if a salvage has skipped the earlier commits.
   max_timestamp_ = std::max(max_timestamp_, commit.timestamp() + commit.earlier_commit_offset());
-  min_later_timestamp_ = std::max(min_later_timestamp_, commit.timestamp() - commit.later_commit_offset());
+  if (commit.later_commit_offset() != 0) {
+    min_later_timestamp_ = std::max(min_later_timestamp_, commit.timestamp() - commit.later_commit_offset());
+    max_earlier_timestamp_ = max_timestamp_;
+  }
   for (const RecordWrite& write : WriteList(commit)) {
     cells.put(std::string(write.key), make_cell(write.version, write.value));
     if (write.key < kFirstRecordKey) snapshots_.record_outcome(write.key, write.version, write.value);
@@ -47,6 +50,7 @@ void VolumeState::apply_snapshot_step(const wire::SnapshotStep& step, CellBuffer
   ++applied_step_count_;
   max_timestamp_ = std::max({max_timestamp_, step.log_timestamp(), step.max_earlier_timestamp()});
   min_later_timestamp_ = std::max(min_later_timestamp_, step.log_timestamp());
+  if (step.max_earlier_timestamp() != 0) max_earlier_timestamp_ = max_timestamp_;
   if (step.timestamp() == 0) {
     snapshots_.pin(step, max_timestamp_, cells);
   } else {
@@ -92,7 +96,8 @@ void VolumeState::restore(const std::string& state) {
   const auto checkpoint = parse_stored<wire::VolumeCheckpoint>(state);
   snapshots_ = {};
   max_timestamp_ = checkpoint.max_timestamp();
-  min_later_timestamp_ = max_timestamp_ - checkpoint.later_commit_offset();
+  min_later_timestamp_ =
+      checkpoint.has_later_commit_offset() ? max_timestamp_ - checkpoint.later_commit_offset() : 0;
   applied_.restore(checkpoint);
   format2_ = Format2Attempts(checkpoint);
 }

@@ -32,6 +32,7 @@ class VolumeState final : public StateMachine {
   void restore(const std::string& state) override;
   [[nodiscard]] uint64_t get_max_version() const override { return max_timestamp_; }
   [[nodiscard]] uint64_t get_min_later_version() const override { return min_later_timestamp_; }
+  [[nodiscard]] uint64_t get_max_earlier_version() const override { return max_earlier_timestamp_; }
   void raise_max_version(uint64_t version) override { max_timestamp_ = std::max(max_timestamp_, version); }
   [[nodiscard]] std::string make_epoch_command() const override;
   [[nodiscard]] std::optional<std::string> parse_epoch_command(std::string_view command) const override;
@@ -64,6 +65,7 @@ class VolumeState final : public StateMachine {
   Format2Attempts format2_;
   Timestamp max_timestamp_ = 0;
   Timestamp min_later_timestamp_ = 0;
+  Timestamp max_earlier_timestamp_ = 0;
   SnapshotSet snapshots_;
   uint64_t applied_step_count_ = 0;
   Observer* observer_ = nullptr;

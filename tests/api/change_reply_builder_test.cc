@@ -5,6 +5,7 @@
 #include "replication/entry_body.h"
 #include "transaction/command_codec.h"
 #include "transaction/record_operation.h"
+#include "twinstore/wire/scan.pb.h"
 #include "twinstore/wire/transaction.pb.h"
 
 namespace twinstore {
@@ -38,7 +39,7 @@ LogEntry make_add_entry(LogIndex index, const LoggedAdd& add, uint64_t later_com
           .payload = std::make_shared<const std::string>(encode_entry_body(commands, 0))};
 }
 
-// Reads three adds, of which the last has the lowest timestamp.
+// Reads three adds, of which the last has the lowest timestamp, and then a closed timestamp.
 wire::ChangeReadReply read_reordered_adds(bool has_offsets) {
   wire::ChangeRead read;
   read.set_max_bytes(1000);
@@ -48,20 +49,26 @@ wire::ChangeReadReply read_reordered_adds(bool has_offsets) {
                                LoggedAdd{"north/other", kRecordVersion + 1, 1, kRecordVersion + 1},
                                LoggedAdd{"north/sum", kMinTimestamp, 2, kRecordVersion}})
     entries.push_back(
-        make_add_entry(entries.size() + 1, add, has_offsets ? add.timestamp - kMinTimestamp : 0));
+        make_add_entry(entries.size() + 1, add, has_offsets ? add.timestamp - kMinTimestamp + 1 : 0));
+  wire::SnapshotStep close;
+  close.set_timestamp(kRecordVersion + 2);
+  std::string command;
+  append_command(command, CommandKind::kSnapshotStep, close);
+  entries.push_back(
+      {1, entries.size() + 1, std::make_shared<const std::string>(encode_entry_body(command, 0))});
   builder.add_entries(entries, 0);
   return builder.take_reply(entries.size(), 0);
 }
 
-// Known issue C18: release 0.2.0 logged no later_commit_offset, and the default of 0 excludes a reordering.
-TEST(ChangeReplyBuilderTest, ReleasedEntriesAreExpectedToGiveOneVersionTwoSums) {
-  ASSERT_EQ(read_reordered_adds(true).superseded_indexes_size(), 1);
-  const wire::ChangeReadReply reply = read_reordered_adds(false);
-  ASSERT_GE(reply.changes_size(), 1);
-  ASSERT_EQ(reply.changes(0).record().value().integer(), 1);
-  ASSERT_EQ(reply.changes(0).record().version(), kRecordVersion);
-  ASSERT_EQ(reply.superseded_indexes_size(), 0) << "the bug is fixed: require one superseded change";
-  GTEST_SKIP() << "expected failure: the feed shows sum 1 with the version at which the record has sum 2";
+// Disk format 3 has no later_commit_offset.
+TEST(ChangeReplyBuilderTest, SumIsSupersededWhetherOrNotEntriesHaveOffsets) {
+  for (const bool has_offsets : {true, false}) {
+    const wire::ChangeReadReply reply = read_reordered_adds(has_offsets);
+    ASSERT_EQ(reply.changes_size(), 3) << has_offsets;
+    EXPECT_EQ(reply.changes(0).record().value().integer(), 1);
+    ASSERT_EQ(reply.superseded_indexes_size(), 1) << has_offsets;
+    EXPECT_EQ(reply.superseded_indexes(0), 0);
+  }
 }
 
 }  // namespace

@@ -6,24 +6,36 @@ namespace {
 
 using LostPeriodTest = StoreFixture;
 
-// Known issue E8: release 0.2.0 logged no later_commit_offset. A salvage starts the lost period at
-// get_min_later_version() of the state before the gap.
-TEST_F(LostPeriodTest, PeriodAfterAReleasedEntryIsExpectedToStartAboveALostVersion) {
-  constexpr Timestamp kLastVersionBeforeGap = 20;
-  constexpr Timestamp kFirstVersionInGap = 10;
+// Disk format 3 has no offsets. A salvage starts the lost period at get_min_later_version() of the state
+// before the gap, and ends it at get_max_earlier_version() of a state after it.
+TEST_F(LostPeriodTest, EntryWithoutOffsetsBoundsNoLostPeriod) {
   reopen_disk();
-  const auto compute_start_version = [&](uint64_t later_commit_offset) {
+  CellBuffer cells(get_store(), {.volume = 1});
+  VolumeState state;
+  const auto apply_commit = [&](Timestamp timestamp, uint64_t later_commit_offset) {
     wire::Commit commit;
-    commit.set_timestamp(kLastVersionBeforeGap);
+    commit.set_timestamp(timestamp);
     commit.set_later_commit_offset(later_commit_offset);
-    CellBuffer cells(get_store(), {.volume = 1});
-    VolumeState state;
     state.apply_commit(commit, cells);
-    return state.get_min_later_version();
   };
-  ASSERT_LE(compute_start_version(kLastVersionBeforeGap - kFirstVersionInGap), kFirstVersionInGap);
-  ASSERT_GT(compute_start_version(0), kFirstVersionInGap) << "the bug is fixed: require a lower version";
-  GTEST_SKIP() << "expected failure: the lost period excludes a commit that was logged out of version order";
+  apply_commit(20, 0);
+  EXPECT_EQ(state.get_min_later_version(), 0);
+  EXPECT_EQ(state.get_max_earlier_version(), 0);
+  apply_commit(30, 5);
+  EXPECT_EQ(state.get_min_later_version(), 25);
+  EXPECT_EQ(state.get_max_earlier_version(), 30);
+}
+
+TEST_F(LostPeriodTest, CheckpointWithoutAnOffsetBoundsNoLostPeriod) {
+  wire::VolumeCheckpoint checkpoint;
+  checkpoint.set_max_timestamp(20);
+  VolumeState state;
+  state.restore(checkpoint.SerializeAsString());
+  EXPECT_EQ(state.get_min_later_version(), 0);
+  checkpoint.set_later_commit_offset(0);
+  state.restore(checkpoint.SerializeAsString());
+  state.restore(state.save());
+  EXPECT_EQ(state.get_min_later_version(), 20);
 }
 
 }  // namespace
