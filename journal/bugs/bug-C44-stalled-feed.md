@@ -12,5 +12,4 @@ Model-written. Found by a model that tested the clients.
 
 **Cost.** The two commands also fail in any other outage that outlasts their timeout, and need a rerun.
 
-**Open.** `completeVersion` still stops below the last commits, so a continuous backup lacks them until writes resume. The owner cannot just close a timestamp in memory: returning disks can commit an unacknowledged write below it (U12), and readers would then miss a change.
-The map's `first_absent_version` and timestamp floor exclude such a write for scans. The feed would need both checks, and a source for the writes that only unapplied entries or commit logs hold. A mistake there skips a change silently, and it was not attempted.
+**Later.** The feed now [closes at the timestamp floor](../decisions/last-failure-domain.md).

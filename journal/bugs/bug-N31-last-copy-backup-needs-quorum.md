@@ -13,5 +13,5 @@ Raising the floor to the nodes' reported clocks in the evicting revision was rej
 
 **Test.** `SingleDomainTest.PartitionsOpenAfterTheControllersLoseTheirQuorum` fails without the fix.
 
-**What remains.** `SingleDomainTest.PartitionsOpenIfTheQuorumIsLostBeforeTheTimestampFloorIsStored` is the expected failure. Without a quorum, only the last disk could store the floor and the `first_absent_version`.
+**What remains.** A documented limit, which `SingleDomainTest.L17PartitionsWaitForAQuorumToStoreTheTimestampFloor` tests. Without a quorum, only the last disk could store the floor and the `first_absent_version`.
 If that disk then failed, the others could commit a write below the backup's version (N29, U12), so the scan must be refused.

@@ -127,6 +127,7 @@ void ChangeCoordinator::send_read(PageMap::iterator entry, size_t turn, Read rea
   request.set_epoch(cursor.last_read.epoch);
   request.set_index(cursor.last_read.index);
   request.set_nonce(cursor.nonce);
+  request.set_delivered_timestamp(cursor.delivered_timestamp);
   request.set_prefix(page.body.prefix());
   request.set_includes_outcomes(page.body.includes_outcomes());
   request.set_max_bytes(read.max_bytes);
@@ -209,6 +210,8 @@ void ChangeCoordinator::add_changes(Page& page, size_t turn, wire::ChangeReadRep
   ChangePosition::Cursor& cursor = page.get_cursor(turn);
   cursor.last_read = {reply.epoch(), reply.index()};
   cursor.nonce = reply.nonce();
+  if (reply.closed_timestamp() >= cursor.delivered_timestamp)
+    cursor.delivered_timestamp = reply.delivered_timestamp();
   cursor.closed_timestamp = std::max(cursor.closed_timestamp, reply.closed_timestamp());
   if (page.is_opening())
     page.position.start_version = std::max(page.position.start_version, reply.max_timestamp());

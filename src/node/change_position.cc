@@ -12,14 +12,12 @@ namespace twinstore {
 namespace {
 
 constexpr uint32_t kTokenVersion = 1;
-// Of the changes in one log entry.
-constexpr size_t kMaxEntryBytes = 2 * kMaxRequestBytes;
 
 // A token with this many more volumes than the cluster is parsed, to tell whether it is another cluster's.
 constexpr size_t kExtraVolumeCount = 512;
 
-// A token has three integers of up to 10 bytes and a nonce for each volume, and a few more, in base64.
-size_t get_max_token_bytes(size_t volume_count) { return 256 + 46 * volume_count; }
+// A token has four integers of up to 10 bytes and a nonce for each volume, and a few more, in base64.
+size_t get_max_token_bytes(size_t volume_count) { return 256 + 59 * volume_count; }
 
 // A stored token without `nonces` may have them packed into its positions. From the highest bit, a packed
 // epoch has kPackedFlag, the nonce and the epoch's low bits. A packed index has the epoch's other bits and
@@ -86,6 +84,8 @@ Result<ChangePosition> ChangePosition::parse_request(const ClusterMap& map,
         token.epochs_size() != token.indexes_size() || token.closed_offsets_size() != token.indexes_size() ||
         token.next_bytes() > kMaxEntryBytes ||
         (!token.nonces().empty() && token.nonces_size() != token.indexes_size()) ||
+        (!token.delivered_timestamps().empty() &&
+         token.delivered_timestamps_size() != token.indexes_size()) ||
         std::cmp_greater_equal(token.next_volume_index(), token.indexes_size())) {
       return make_error(ErrorCode::kInvalidArgument, "token is not a nextToken from ReadChanges");
     }
@@ -103,10 +103,12 @@ Result<ChangePosition> ChangePosition::parse_request(const ClusterMap& map,
   position.next_bytes = token.next_bytes();
   position.initial_complete_version = token.complete_version();
   for (int index = 0; index < token.indexes_size(); ++index) {
-    position.cursors.push_back({volumes[index],
-                                {token.epochs(index), token.indexes(index)},
-                                token.complete_version() + token.closed_offsets(index),
-                                token.nonces().empty() ? 0 : token.nonces(index)});
+    position.cursors.push_back(
+        {volumes[index],
+         {token.epochs(index), token.indexes(index)},
+         token.complete_version() + token.closed_offsets(index),
+         token.nonces().empty() ? 0 : token.nonces(index),
+         token.delivered_timestamps().empty() ? 0 : token.delivered_timestamps(index)});
     if (token.nonces().empty()) unpack_nonce(position.cursors.back());
   }
   position.add_new_volumes(map, request);
@@ -138,7 +140,9 @@ std::string ChangePosition::format_token() const {
   token.set_complete_version(get_complete_version());
   token.set_next_volume_index(next_cursor_index);
   token.set_next_bytes(next_bytes);
+  const bool has_delivered_timestamp = std::ranges::any_of(cursors, &Cursor::delivered_timestamp);
   for (const Cursor& cursor : cursors) {
+    if (has_delivered_timestamp) token.add_delivered_timestamps(cursor.delivered_timestamp);
     token.add_epochs(cursor.last_read.epoch);
     token.add_indexes(cursor.last_read.index);
     token.add_nonces(cursor.nonce);

@@ -3,10 +3,14 @@
 #include <vector>
 
 #include "cluster/cluster_map.h"
+#include "common/keys.h"
 #include "replication/lineage.h"
 #include "twinstore/v1/record.pb.h"
 
 namespace twinstore {
+
+// Of the changes that one read cannot divide.
+inline constexpr size_t kMaxEntryBytes = 2 * kMaxRequestBytes;
 
 // How far a reader has read a change feed. A token is its encoding, so no node keeps anything for a reader.
 struct ChangePosition {
@@ -17,6 +21,8 @@ struct ChangePosition {
     Timestamp closed_timestamp = 0;
     // Of the epoch of `last_read`.
     uint32_t nonce = 0;
+    // See wire::ChangeReadReply.
+    Timestamp delivered_timestamp = 0;
   };
 
   // Validates `request`. Without a token, the cursors are at index 0.

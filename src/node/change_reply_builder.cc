@@ -10,9 +10,11 @@
 #include "twinstore/wire/scan.pb.h"
 
 namespace twinstore {
-namespace {
 
-struct DecodedEntry {
+struct ChangeReplyBuilder::DecodedEntry {
+  void add_changes(const wire::Commit& commit, const wire::ChangeRead& read, const std::string& keyspace);
+  void add_commands(const LogEntry& entry, const wire::ChangeRead& read, const std::string& keyspace);
+
   wire::ChangeReadReply part;
   // For each change of `part`, whether a later add may keep its version.
   std::vector<bool> may_be_superseded;
@@ -20,19 +22,20 @@ struct DecodedEntry {
   Timestamp resolved_timestamp = 0;
 };
 
-void add_changes(const wire::Commit& commit, const wire::ChangeRead& read, const std::string& keyspace,
-                 DecodedEntry& decoded) {
+void ChangeReplyBuilder::DecodedEntry::add_changes(const wire::Commit& commit, const wire::ChangeRead& read,
+                                                   const std::string& keyspace) {
+  if (commit.timestamp() <= read.delivered_timestamp()) return;
   const RecordOperationList mutations = decode_operations(commit.mutations());
   size_t mutation_index = 0;
   int sum_index = 0;
   for (const RecordWrite& write : WriteList(commit)) {
     const size_t index = mutation_index++;
     const bool is_outcome = write.key.starts_with(kFirstOutcomeKey);
-    const bool may_be_superseded =
+    const bool is_concurrent_add =
         !is_outcome && mutations[index].is_add() && !commit.sums(sum_index++).is_only_add();
     if (is_outcome ? !read.includes_outcomes() : !write.key.starts_with(read.prefix())) continue;
-    decoded.may_be_superseded.push_back(may_be_superseded);
-    v1::Change& change = *decoded.part.add_changes();
+    may_be_superseded.push_back(is_concurrent_add);
+    v1::Change& change = *part.add_changes();
     *change.mutable_record() = decode_record(make_cell(write.version, write.value));
     change.mutable_record()->set_key(is_outcome ? qualify_outcome_key(keyspace, write.key)
                                                 : std::string(write.key));
@@ -44,26 +47,22 @@ void add_changes(const wire::Commit& commit, const wire::ChangeRead& read, const
   }
 }
 
-DecodedEntry decode_entry(const LogEntry& entry, const wire::ChangeRead& read, const std::string& keyspace) {
-  DecodedEntry decoded;
-  wire::ChangeReadReply& part = decoded.part;
+void ChangeReplyBuilder::DecodedEntry::add_commands(const LogEntry& entry, const wire::ChangeRead& read,
+                                                    const std::string& keyspace) {
   visit_commands(decode_entry_body(*entry.payload).command, [&](CommandKind kind, std::string_view message) {
     if (kind == CommandKind::kCommit) {
       const auto commit = parse_stored<wire::Commit>(message);
-      add_changes(commit, read, keyspace, decoded);
+      add_changes(commit, read, keyspace);
       if (commit.later_commit_offset() == 0) return;
-      decoded.resolved_timestamp =
-          std::max(decoded.resolved_timestamp, commit.timestamp() - commit.later_commit_offset() - 1);
+      resolved_timestamp =
+          std::max(resolved_timestamp, commit.timestamp() - commit.later_commit_offset() - 1);
     } else if (kind == CommandKind::kSnapshotStep) {
       part.set_closed_timestamp(
           std::max(part.closed_timestamp(), parse_stored<wire::SnapshotStep>(message).timestamp()));
     }
   });
-  decoded.resolved_timestamp = std::max(decoded.resolved_timestamp, part.closed_timestamp());
-  return decoded;
+  resolved_timestamp = std::max(resolved_timestamp, part.closed_timestamp());
 }
-
-}  // namespace
 
 ChangeReplyBuilder::ChangeReplyBuilder(wire::ChangeRead read, std::string keyspace)
     : read_(std::move(read)), keyspace_(std::move(keyspace)), next_index_(read_.index() + 1) {
@@ -75,14 +74,25 @@ ChangeReplyBuilder::ChangeReplyBuilder(wire::ChangeRead read, std::string keyspa
 void ChangeReplyBuilder::add_entries(const std::vector<LogEntry>& entries, uint32_t nonce) {
   if (!is_full_) reply_.set_nonce(nonce);
   for (const LogEntry& entry : entries) {
-    if (!is_full_ || has_unresolved_changes()) add_entry(entry);
+    if (is_full_ && !has_unresolved_changes()) break;
+    next_index_ = entry.index + 1;
+    DecodedEntry decoded;
+    decoded.add_commands(entry, read_, keyspace_);
+    add_entry(std::move(decoded), {entry.epoch, entry.index});
   }
   is_full_ = true;
 }
 
-void ChangeReplyBuilder::add_entry(const LogEntry& entry) {
-  next_index_ = entry.index + 1;
-  DecodedEntry decoded = decode_entry(entry, read_, keyspace_);
+void ChangeReplyBuilder::add_pending_commits(const std::vector<const wire::Commit*>& commits,
+                                             Timestamp closed_timestamp) {
+  DecodedEntry decoded{.resolved_timestamp = closed_timestamp};
+  decoded.part.set_closed_timestamp(closed_timestamp);
+  for (const wire::Commit* commit : commits) decoded.add_changes(*commit, read_, keyspace_);
+  add_entry(std::move(decoded), {reply_.epoch(), reply_.index()});
+  if (!is_full_ && !commits.empty()) reply_.set_delivered_timestamp(closed_timestamp);
+}
+
+void ChangeReplyBuilder::add_entry(DecodedEntry decoded, LogPosition position) {
   wire::ChangeReadReply& part = decoded.part;
   byte_count_ += part.ByteSizeLong();
   if (!is_full_ && byte_count_ > read_.max_bytes()) {
@@ -114,8 +124,8 @@ void ChangeReplyBuilder::add_entry(const LogEntry& entry) {
   });
   if (is_full_) return;
   reply_.set_closed_timestamp(std::max(reply_.closed_timestamp(), part.closed_timestamp()));
-  reply_.set_epoch(entry.epoch);
-  reply_.set_index(entry.index);
+  reply_.set_epoch(position.epoch);
+  reply_.set_index(position.index);
   reply_.set_status(wire::ChangeReadReply::STATUS_OK);
 }
 

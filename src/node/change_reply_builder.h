@@ -5,6 +5,7 @@
 #include "replication/lineage.h"
 #include "storage/disk_store.h"
 #include "twinstore/wire/change.pb.h"
+#include "twinstore/wire/transaction.pb.h"
 
 namespace twinstore {
 
@@ -19,6 +20,9 @@ class ChangeReplyBuilder {
 
   // The entries of the first call go into the reply, as far as they fit. Later ones only resolve its changes.
   void add_entries(const std::vector<LogEntry>& entries, uint32_t nonce);
+  // Like a last entry that closes `closed_timestamp`, but the reply's position stays: `commits` are those up
+  // to that timestamp which follow the log's end.
+  void add_pending_commits(const std::vector<const wire::Commit*>& commits, Timestamp closed_timestamp);
   [[nodiscard]] bool has_unresolved_changes() const { return !unresolved_changes_.empty(); }
   [[nodiscard]] LogIndex get_next_index() const { return next_index_; }
   [[nodiscard]] const wire::ChangeRead& get_read() const { return read_; }
@@ -36,7 +40,9 @@ class ChangeReplyBuilder {
     Timestamp previous_closed_timestamp;
   };
 
-  void add_entry(const LogEntry& entry);
+  struct DecodedEntry;
+
+  void add_entry(DecodedEntry decoded, LogPosition position);
 
   const wire::ChangeRead read_;
   const std::string keyspace_;

@@ -1,5 +1,8 @@
 #include "node/change_server.h"
 
+#include "cluster/timestamp_samples.h"
+#include "node/change_position.h"
+
 namespace twinstore {
 namespace {
 
@@ -26,10 +29,11 @@ void ChangeServer::handle_read(NodeId sender, const wire::ChangeRead& read) {
                                    (applied.epoch == read.epoch() && copy->is_serving() &&
                                     replica.get_contiguous_index() < read.index())))
     return send_status(sender, read, wire::ChangeReadReply::STATUS_DIVERGED);
-  if (!replica.is_base_usable() || (read.is_opening() ? !copy->is_serving() : applied.index < read.index()))
+  const bool is_owner = copy->is_serving() || find_stopped_owner(*copy) != nullptr;
+  if (!replica.is_base_usable() || (read.is_opening() ? !is_owner : applied.index < read.index()))
     return send_status(sender, read, wire::ChangeReadReply::STATUS_NOT_READY);
   const bool is_current_owner =
-      copy->is_serving() && context_.leases.has_leases(context_.map.get_volume(read.volume()).config());
+      is_owner && context_.leases.has_leases(context_.map.get_volume(read.volume()).config());
   // A stale copy or deposed owner of an earlier epoch may hold entries that a salvage has discarded.
   if (applied.epoch < read.epoch() && !is_current_owner)
     return send_status(sender, read, wire::ChangeReadReply::STATUS_NOT_READY);
@@ -37,12 +41,19 @@ void ChangeServer::handle_read(NodeId sender, const wire::ChangeRead& read) {
   if (!read.is_opening() && read.index() != 0 && epoch != 0 &&
       (epoch != read.epoch() || get_nonce_at(replica.get_lineage(), read.index()) != read.nonce()))
     return send_status(sender, read, wire::ChangeReadReply::STATUS_DIVERGED);
-  if (!read.is_opening() && applied.index > read.index()) {
-    const std::string& keyspace = context_.map.find_volume_keyspace(read.volume())->name();
-    return read_entries(sender, std::make_shared<ChangeReplyBuilder>(read, keyspace), is_current_owner);
-  }
+  const auto builder =
+      std::make_shared<ChangeReplyBuilder>(read, context_.map.find_volume_keyspace(read.volume())->name());
+  if (!read.is_opening() && applied.index > read.index())
+    return read_entries(sender, builder, is_current_owner);
   // Another copy or a deposed owner cannot tell that nothing follows.
   if (!is_current_owner) return send_status(sender, read, wire::ChangeReadReply::STATUS_NOT_READY);
+  if (!read.is_opening() && try_add_pending_commits(*copy, *builder)) {
+    wire::ChangeReadReply reply = builder->take_reply(applied.index, 0);
+    if (reply.needed_bytes() <= kMaxEntryBytes) return send_reply(sender, read, std::move(reply));
+  }
+  // Before its takeover, an owner cannot tell either.
+  if (!read.is_opening() && !copy->is_serving())
+    return send_status(sender, read, wire::ChangeReadReply::STATUS_NOT_READY);
   wire::ChangeReadReply reply;
   reply.set_epoch(applied.epoch);
   reply.set_index(applied.index);
@@ -65,6 +76,10 @@ void ChangeServer::read_entries(NodeId sender, const std::shared_ptr<ChangeReply
     const bool has_unread_entries = builder->get_next_index() <= last;
     if (builder->has_unresolved_changes() && !entries.empty() && has_unread_entries)
       return read_entries(sender, builder, is_current_owner);
+    HostedVolume* source = volumes_.find_copy(builder->get_read().volume(), builder->get_read().disk());
+    // They resolve the last changes, and the next read returns them.
+    const bool has_pending_commits = is_current_owner && !has_unread_entries && source != nullptr &&
+                                     try_add_pending_commits(*source, *builder);
     wire::ChangeReadReply reply =
         builder->take_reply(last, clock_.estimate_past_timestamp(kMaxCaughtUpDelay));
     if (reply.status() == wire::ChangeReadReply::STATUS_OK && reply.index() == builder->get_read().index()) {
@@ -77,7 +92,8 @@ void ChangeServer::read_entries(NodeId sender, const std::shared_ptr<ChangeReply
       }
     }
     // Another copy or a deposed owner cannot tell that nothing follows.
-    if (!is_current_owner) reply.set_has_more(true);
+    if (!is_current_owner || has_pending_commits || source == nullptr || !source->is_serving())
+      reply.set_has_more(true);
     send_reply(sender, builder->get_read(), std::move(reply));
   };
   const std::optional<LogRun> run =
@@ -88,6 +104,26 @@ void ChangeServer::read_entries(NodeId sender, const std::shared_ptr<ChangeReply
       builder->has_unresolved_changes() ? kMaxLogReadBytes
                                         : std::min<size_t>(read.max_bytes(), kMaxLogReadBytes),
       static_cast<WorkClass>(read.priority()), lifetime_.bind(std::move(add_entries)));
+}
+
+const OwnerContext* ChangeServer::find_stopped_owner(HostedVolume& copy) const {
+  if (!copy.get_replication().is_owner()) return nullptr;
+  const OwnerContext* owner = volumes_.find_owner_context(copy.get_replication().get_replica().get_volume());
+  return owner != nullptr && !owner->can_log() ? owner : nullptr;
+}
+
+bool ChangeServer::try_add_pending_commits(HostedVolume& copy, ChangeReplyBuilder& builder) const {
+  const OwnerContext* owner = find_stopped_owner(copy);
+  // This owner and every later one vote above the floor.
+  const Timestamp floor = get_timestamp_floor(context_.map.get_settings());
+  if (owner == nullptr || floor < owner->get_durable_timestamp() ||
+      builder.get_next_index() != copy.get_replication().get_replica().get_applied().index + 1)
+    return false;
+  const auto commits = owner->find_pending_commits(floor);
+  if (!commits) return false;
+  TWINSTORE_PROBE("feed.close_at_timestamp_floor");
+  builder.add_pending_commits(*commits, floor);
+  return true;
 }
 
 void ChangeServer::close_timestamp_if_due(VolumeId volume, HostedVolume& owner) {

@@ -15,6 +15,11 @@ class ChangeServer {
 
  private:
   void read_entries(NodeId sender, const std::shared_ptr<ChangeReplyBuilder>& builder, bool is_current_owner);
+  // The context of `copy`, if it is an owner that can log no closed timestamp.
+  [[nodiscard]] const OwnerContext* find_stopped_owner(HostedVolume& copy) const;
+  // Adds the commits beyond the end of a stopped owner's log, if they are all known and no later one can be
+  // as low as they are.
+  bool try_add_pending_commits(HostedVolume& copy, ChangeReplyBuilder& builder) const;
   // Has the owner log a timestamp that all its later commits exceed.
   void close_timestamp_if_due(VolumeId volume, HostedVolume& owner);
   void send_reply(NodeId sender, const wire::ChangeRead& read, wire::ChangeReadReply reply) const;

@@ -22,11 +22,14 @@ class HostedCommitLog final : public HostedVolume {
   void handle_ownership(Mirror* mirror) override;
   bool try_handle_message(NodeId sender, wire::PeerMessage& message) override;
   void answer_pending_writes(NodeId sender, const wire::PendingWritesRequest& request);
+  // For an owner that does not serve, because it has one failure domain left (L17).
+  void answer_query(const wire::HolderNotice& query);
+  PendingWriteIndex& get_pending_writes();
 
   HybridClock& clock_;
   std::optional<CommitCoordinator> coordinator_;
   std::optional<ForwardedCommitServer> forwarded_commits_;
-  PendingWriteIndex pending_writes_;
+  std::optional<PendingWriteIndex> pending_writes_;
 };
 
 }  // namespace twinstore

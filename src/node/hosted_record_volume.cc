@@ -90,7 +90,7 @@ std::optional<uint64_t> HostedRecordVolume::find_max_affected_version(uint64_t v
 bool HostedRecordVolume::try_handle_message(NodeId sender, wire::PeerMessage& message) {
   if (is_suspended()) return false;
   if (message.has_pending_writes_reply()) {
-    if (read_only_owner_) read_only_owner_->handle_reply(message.pending_writes_reply());
+    if (read_only_owner_) read_only_owner_->handle_reply(*message.mutable_pending_writes_reply());
     return true;
   }
   if (message.has_read()) {
@@ -133,6 +133,7 @@ void HostedRecordVolume::tick() {
                                               !owner_ && !get_replication().is_in_sync());
   HostedVolume::tick();
   if (owner_) owner_->tick();
+  if (read_only_owner_ && read_only_owner_->is_outdated()) read_only_owner_.reset();
   if (read_only_owner_) read_only_owner_->tick();
 }
 

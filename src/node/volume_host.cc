@@ -341,8 +341,8 @@ Timestamp VolumeHost::compute_required_timestamp_floor() {
   if (std::ranges::none_of(context_.map.get_commit_logs(), has_one_domain)) return 0;
   Timestamp floor = 0;
   for (const auto& entry : context_.map.get_volumes()) {
-    if (const OwnerContext* owner = has_one_domain(entry) ? find_owner_context(entry.first) : nullptr)
-      floor = std::max(floor, owner->get_durable_timestamp());
+    const OwnerContext* owner = find_owner_context(entry.first);
+    if (owner != nullptr && !owner->can_log()) floor = std::max(floor, owner->get_durable_timestamp());
   }
   return floor;
 }

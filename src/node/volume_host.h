@@ -34,6 +34,8 @@ class VolumeHost final : public DiskSet::Listener {
   // While a commit log has one failure domain: the highest snapshot version of this node's volumes that also
   // have one. Otherwise 0. Reported before any scan, because the controllers may lose their quorum next.
   [[nodiscard]] Timestamp compute_required_timestamp_floor();
+  // Null unless this node serves the volume, or reads before its takeover.
+  OwnerContext* find_owner_context(VolumeId volume);
 
   // These return null if there is none.
   HostedVolume* find_copy(VolumeId volume, DiskId disk);
@@ -66,7 +68,6 @@ class VolumeHost final : public DiskSet::Listener {
   void sweep_copies();
   void report_copy_if_waiting(HostedVolume& copy, wire::NodeReport& report) const;
   void fill_inventory(DiskId disk, wire::DiskInventory& inventory);
-  OwnerContext* find_owner_context(VolumeId volume);
   void handle_scan_read(NodeId sender, const wire::ScanRead& read);
 
   const NodeContext& context_;

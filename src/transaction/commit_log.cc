@@ -1,7 +1,6 @@
 #include "transaction/commit_log.h"
 
 #include "common/stored_message.h"
-#include "transaction/split_outcome.h"
 #include "transaction/transaction_plan.h"
 
 namespace twinstore {
@@ -54,7 +53,7 @@ void CommitLog::commit_next_record() {
   const wire::CommitRecord& record = *uncommitted_.front();
   durability_.record_commit(record.timestamp());
   wire::StoredOutcome outcome =
-      make_outcome(start_delivery(std::move(uncommitted_.front())), record.outcome());
+      start_delivery(std::move(uncommitted_.front())).make_outcome(record.outcome());
   uncommitted_.pop_front();
   for (; !barriers_.empty() && barriers_.front().timestamp <= record.timestamp(); barriers_.pop_front())
     answer_barrier(barriers_.front().sender, barriers_.front().request);
@@ -63,35 +62,18 @@ void CommitLog::commit_next_record() {
 
 CommitLog::Delivery& CommitLog::start_delivery(RecordPointer record) {
   const Timestamp timestamp = record->timestamp();
-  Delivery& delivery = deliveries_.emplace_hint(deliveries_.end(), timestamp, Delivery{})->second;
-  delivery.record = std::move(record);
+  // A former owner may have known more, so this is a lower bound (D1).
+  const v1::Durability durability = durability_.get_durability(timestamp);
+  Delivery& delivery =
+      deliveries_.try_emplace(deliveries_.end(), timestamp, std::move(record), durability)->second;
   delivery.charge = get_charge(*delivery.record);
   delivery.resend_time = node_.runtime.now() + kResendInterval;
-  const v1::Durability voted = delivery.record->outcome().response().durability();
-  // A former owner may have known more, so this is a lower bound (D1).
-  delivery.durability = voted == v1::DURABILITY_TWO_SITES ? durability_.get_durability(timestamp) : voted;
-  const size_t copy_count =
-      std::ranges::count_if(delivery.record->parts(), &wire::CommitRecord::Part::stores_outcome);
-  if (auto shared = split_outcome(delivery.record->outcome(), copy_count))
-    delivery.shared_outcome = std::make_unique<const wire::StoredOutcome>(std::move(*shared));
   for (const wire::CommitRecord::Part& part : delivery.record->parts()) {
     delivery.waiting_volumes.push_back(part.volume());
     unapplied_.emplace(part.volume(), timestamp);
     send_decision(delivery, part);
   }
   return delivery;
-}
-
-wire::StoredOutcome CommitLog::make_outcome(const Delivery& delivery, wire::StoredOutcome outcome) {
-  if (outcome.has_response()) outcome.mutable_response()->set_durability(delivery.durability);
-  return outcome;
-}
-
-std::string CommitLog::serialize_outcome(const Delivery& delivery, VolumeId volume) const {
-  if (!delivery.shared_outcome) return make_outcome(delivery, delivery.record->outcome()).SerializeAsString();
-  wire::StoredOutcome outcome = make_outcome(delivery, *delivery.shared_outcome);
-  add_keyspace_results(delivery.record->outcome(), node_.map.find_volume_keyspace(volume)->name(), outcome);
-  return outcome.SerializeAsString();
 }
 
 void CommitLog::send_decision(const Delivery& delivery, const wire::CommitRecord::Part& part) const {
@@ -108,18 +90,13 @@ void CommitLog::send_decision(const Delivery& delivery, const wire::CommitRecord
     if (message_id.receiver == 0 || node_.in_flight.contains(message_id)) return;
   }
   wire::PeerMessage message;
-  wire::Decision& decision = *message.mutable_decision();
-  decision.set_volume(part.volume());
-  decision.set_attempt_id(delivery.record->attempt_id());
-  decision.set_log(id_);
-  decision.set_timestamp(timestamp);
-  decision.set_is_failure(delivery.record->outcome().response().outcome() != v1::OUTCOME_COMMITTED);
+  wire::Decision& decision = *message.mutable_decision() = delivery.make_decision(id_, part.volume());
   if (const auto first = unapplied_.lower_bound({part.volume(), 0});
       first != unapplied_.end() && first->first == part.volume()) {
     decision.set_floor(first->second);
   }
   if (part.stores_outcome() && unapplied_.contains({part.volume(), timestamp}))
-    decision.set_outcome(serialize_outcome(delivery, part.volume()));
+    decision.set_outcome(delivery.serialize_outcome(node_.map, part.volume()));
   message.set_required_revision(mirror_.get_config().revision());
   if (has_results) {
     message.set_required_revision(
@@ -194,13 +171,7 @@ void CommitLog::answer_barrier(NodeId sender, const wire::BarrierRequest& reques
     for (const wire::CommitRecord::Part& part : delivery.record->parts()) {
       if (!std::ranges::binary_search(request.volumes(), part.volume())) continue;
       reply.add_volumes(part.volume());
-      wire::Commit& commit = *reply.add_commits();
-      commit.set_log(id_);
-      commit.set_timestamp(timestamp);
-      commit.set_vote_epoch(part.vote_epoch());
-      commit.set_transaction_id(delivery.record->transaction_id());
-      commit.set_mutations(part.mutations());
-      if (part.stores_outcome()) commit.set_outcome(serialize_outcome(delivery, part.volume()));
+      *reply.add_commits() = delivery.make_commit(node_.map, id_, part);
     }
   }
   node_.in_flight.send_once(reply_id, Lane::kData, std::move(message));

@@ -8,6 +8,7 @@
 #include "transaction/command_log.h"
 #include "transaction/commit_log_space.h"
 #include "transaction/commit_log_state.h"
+#include "transaction/committed_record.h"
 #include "transaction/durability_tracker.h"
 #include "transaction/hybrid_clock.h"
 
@@ -40,11 +41,9 @@ class CommitLog final : private CommitLogState::Observer {
 
  private:
   // A committed record that is not released.
-  struct Delivery {
-    RecordPointer record;
-    v1::Durability durability = v1::DURABILITY_UNSPECIFIED;
-    // From split_outcome(); null if every keyspace stores the whole outcome.
-    std::unique_ptr<const wire::StoredOutcome> shared_outcome;
+  struct Delivery : CommittedRecord {
+    using CommittedRecord::CommittedRecord;
+
     // The volumes that do not yet hold it as durably as the record says.
     absl::InlinedVector<VolumeId, 8> waiting_volumes;
     Time resend_time{};
@@ -63,10 +62,6 @@ class CommitLog final : private CommitLogState::Observer {
   void commit_next_record() override;
   Delivery& start_delivery(RecordPointer record);
   void send_decision(const Delivery& delivery, const wire::CommitRecord::Part& part) const;
-  [[nodiscard]] static wire::StoredOutcome make_outcome(const Delivery& delivery,
-                                                        wire::StoredOutcome outcome);
-  // The outcome that `volume` stores.
-  [[nodiscard]] std::string serialize_outcome(const Delivery& delivery, VolumeId volume) const;
   void charge_record(const wire::CommitRecord& record);
   // Returns whether the record must stay although `volume` holds it in one site.
   bool retain_record(Delivery& delivery, VolumeId volume);

@@ -1,21 +1,19 @@
 #include "transaction/commit_replay.h"
 
-#include <algorithm>
-
+#include "common/check.h"
 #include "transaction/record_operation.h"
 
 namespace twinstore {
 
 void CommitReplay::start(std::vector<wire::Commit> commits, Task done) {
-  for (const wire::Commit& commit : commits) writer_.report_if_applied(commit.log(), commit.timestamp());
-  commits_ = owner_.state.select_missing_commits(std::move(commits));
+  commits_ = std::move(commits);
   done_ = std::move(done);
   load_count_ = 1;
   for (const wire::Commit& commit : commits_) {
     for (const RecordOperation& mutation : decode_operations(commit.mutations())) {
       if (!mutation.is_add()) continue;
       ++load_count_;
-      owner_.records.begin_add(mutation.key, mutation.delta, [this] { finish_load(); });
+      records_.begin_add(mutation.key, mutation.delta, [this] { finish_load(); });
     }
   }
   finish_load();
@@ -25,7 +23,7 @@ void CommitReplay::finish_load() {
   if (--load_count_ > 0) return;
   for (wire::Commit& commit : std::exchange(commits_, {})) {
     TWINSTORE_PROBE("takeover.replay_commit");
-    writer_.write_commit(std::move(commit));
+    write_commit_(std::move(commit));
   }
   done_();
 }

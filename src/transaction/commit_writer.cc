@@ -1,7 +1,5 @@
 #include "transaction/commit_writer.h"
 
-#include "transaction/record_operation.h"
-
 namespace twinstore {
 namespace {
 
@@ -12,7 +10,10 @@ size_t estimate_bytes(const wire::Commit& commit) {
 
 }  // namespace
 
-CommitWriter::CommitWriter(OwnerContext& owner) : owner_(owner) { owner_.state.set_observer(this); }
+CommitWriter::CommitWriter(OwnerContext& owner) : owner_(owner) {
+  owner_.state.set_observer(this);
+  owner_.find_pending_commits = std::bind_front(&CommitWriter::find_pending_commits, this);
+}
 
 CommitWriter::~CommitWriter() { owner_.state.set_observer(nullptr); }
 
@@ -33,10 +34,7 @@ void CommitWriter::write_commit(wire::Commit commit) {
     if (write.key < kFirstRecordKey) owner_.snapshots.record_outcome(write);
   }
   owner_.log.add_command(CommandKind::kCommit, logged.commit);
-  if (logged.commit.sums().empty()) return;
-  for (const RecordOperation& mutation : decode_operations(logged.commit.mutations())) {
-    if (mutation.is_add()) owner_.records.end_add(mutation.key, mutation.delta);
-  }
+  owner_.records.end_adds(logged.commit);
 }
 
 void CommitWriter::handle_applied_commit() {
@@ -47,6 +45,15 @@ void CommitWriter::handle_applied_commit() {
   logged_bytes_ -= estimate_bytes(commit);
   logged_.pop_front();
   progress_time_ = owner_.node.runtime.now();
+}
+
+std::optional<std::vector<const wire::Commit*>> CommitWriter::find_pending_commits(
+    Timestamp timestamp) const {
+  if (!owner_.vote_timestamps.empty() && *owner_.vote_timestamps.begin() <= timestamp) return std::nullopt;
+  std::vector<const wire::Commit*> commits;
+  commits.reserve(logged_.size());
+  for (const LoggedCommit& logged : logged_) commits.push_back(&logged.commit);
+  return commits;
 }
 
 void CommitWriter::report_if_applied(VolumeId log, Timestamp timestamp) {

@@ -34,6 +34,8 @@ class CommitWriter final : private VolumeState::Observer {
 
   [[nodiscard]] const wire::Commit& get_next_commit() const override { return logged_.front().commit; }
   void handle_applied_commit() override;
+  [[nodiscard]] std::optional<std::vector<const wire::Commit*>> find_pending_commits(
+      Timestamp timestamp) const;
 
   OwnerContext& owner_;
   // Not yet committed, in log order.

@@ -36,6 +36,11 @@ struct OwnerContext {
     return std::max(state.get_max_timestamp(), snapshots.get_max_commit_timestamp());
   }
 
+  // False before the takeover, and with one failure domain left.
+  [[nodiscard]] bool can_log() const {
+    return !confirm_records && mirror.get_durability() != v1::DURABILITY_UNSPECIFIED;
+  }
+
   const NodeContext& node;
   HybridClock& clock;
   AppliedOutbox& outbox;
@@ -54,6 +59,9 @@ struct OwnerContext {
   // Set before the takeover, when `records` may lack writes. It calls its argument at most once, with whether
   // they lack none.
   std::function<void(std::function<void(bool)>)> confirm_records;
+  // Returns the commits that `records` show and the volume's log has not committed, in the order in which
+  // they took effect. Absent if a further transaction may commit up to the given timestamp.
+  std::function<std::optional<std::vector<const wire::Commit*>>(Timestamp)> find_pending_commits;
 };
 
 }  // namespace twinstore

@@ -11,18 +11,6 @@
 #include "transaction/record_operation.h"
 
 namespace twinstore {
-namespace {
-
-std::vector<uint64_t> list_key_hashes(const wire::CommitRecord& record) {
-  std::vector<uint64_t> hashes;
-  for (const wire::CommitRecord::Part& part : record.parts()) {
-    append_key_hashes(part.mutations(), hashes);
-    if (!part.mutations().empty() || part.stores_outcome()) hashes.push_back(hash_volume(part.volume()));
-  }
-  return hashes;
-}
-
-}  // namespace
 
 uint64_t hash_key(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
 
@@ -33,38 +21,83 @@ void append_key_hashes(std::string_view mutations, std::vector<uint64_t>& hashes
     hashes.push_back(hash_key(mutation.key));
 }
 
-void PendingWriteIndex::update_records(const Replica& replica, const CommitLogState& state) {
-  const std::pair indexes(replica.get_applied().index, replica.get_contiguous_index());
-  if (std::exchange(indexes_, indexes) == indexes) return;
-  auto previous = std::exchange(key_hashes_, {});
-  for (const auto& [timestamp, serialized] : state.get_records()) {
-    auto known = previous.extract(timestamp);
-    key_hashes_[timestamp] =
-        known ? std::move(known.mapped()) : list_key_hashes(parse_stored<wire::CommitRecord>(serialized));
+PendingWriteIndex::Summary PendingWriteIndex::summarize_record(const wire::CommitRecord& record) {
+  Summary summary{.attempt_id = record.attempt_id()};
+  for (const wire::CommitRecord::Part& part : record.parts()) {
+    summary.volumes.push_back(part.volume());
+    append_key_hashes(part.mutations(), summary.key_hashes);
+    if (!part.mutations().empty() || part.stores_outcome())
+      summary.key_hashes.push_back(hash_volume(part.volume()));
   }
-  for (const LogEntry& entry : replica.get_unapplied()) {
+  return summary;
+}
+
+void PendingWriteIndex::update_records() {
+  const std::pair indexes(replica_.get_applied().index, replica_.get_contiguous_index());
+  if (std::exchange(indexes_, indexes) == indexes) return;
+  auto previous = std::exchange(records_, {});
+  for (const auto& [timestamp, serialized] : state_.get_records()) {
+    auto known = previous.extract(timestamp);
+    records_[timestamp] =
+        known ? std::move(known.mapped()) : summarize_record(parse_stored<wire::CommitRecord>(serialized));
+  }
+  for (const LogEntry& entry : replica_.get_unapplied()) {
     visit_commands(decode_entry_body(*entry.payload).command,
                    [&](CommandKind kind, std::string_view message) {
                      if (kind != CommandKind::kRecord) return;
                      const auto record = parse_stored<wire::CommitRecord>(message);
-                     key_hashes_[record.timestamp()] = list_key_hashes(record);
+                     records_[record.timestamp()] = summarize_record(record);
                    });
   }
 }
 
-wire::PendingWritesReply PendingWriteIndex::find_records(const Replica& replica, const CommitLogState& state,
-                                                         const wire::PendingWritesRequest& request) {
-  update_records(replica, state);
+std::optional<CommittedRecord> PendingWriteIndex::find_committed_record(Timestamp timestamp) const {
+  const auto found = state_.get_records().find(timestamp);
+  if (found == state_.get_records().end()) return std::nullopt;
+  return CommittedRecord(
+      std::make_unique<wire::CommitRecord>(parse_stored<wire::CommitRecord>(found->second)),
+      v1::DURABILITY_TWO_DISK_GROUPS);
+}
+
+wire::PendingWritesReply PendingWriteIndex::find_records(const wire::PendingWritesRequest& request) {
+  update_records();
   const absl::flat_hash_set<uint64_t> requested(request.key_hashes().begin(), request.key_hashes().end());
   wire::PendingWritesReply reply;
   reply.set_log(request.log());
   reply.set_volume(request.volume());
   reply.set_call_id(request.call_id());
-  for (const auto& [timestamp, hashes] : key_hashes_) {
-    if (std::ranges::any_of(hashes, [&](uint64_t hash) { return requested.contains(hash); }))
+  reply.set_max_committed_timestamp(state_.get_max_version());
+  for (const auto& [timestamp, summary] : records_) {
+    if (std::ranges::any_of(summary.key_hashes, [&](uint64_t hash) { return requested.contains(hash); }))
       reply.add_timestamps(timestamp);
+    if (!request.needs_commits() || std::ranges::count(summary.volumes, request.volume()) == 0) continue;
+    if (const std::optional<CommittedRecord> committed = find_committed_record(timestamp)) {
+      const auto part =
+          std::ranges::find(committed->record->parts(), request.volume(), &wire::CommitRecord::Part::volume);
+      *reply.add_commits() = committed->make_commit(map_, request.log(), *part);
+    }
   }
   return reply;
+}
+
+std::optional<wire::Decision> PendingWriteIndex::find_decision(const wire::HolderNotice& query) {
+  update_records();
+  const auto found = std::ranges::find(records_, query.attempt_id(),
+                                       [](const auto& entry) { return entry.second.attempt_id; });
+  if (found == records_.end()) {
+    wire::Decision abort;
+    abort.set_volume(query.volume());
+    abort.set_attempt_id(query.attempt_id());
+    return abort;
+  }
+  const std::optional<CommittedRecord> committed = find_committed_record(found->first);
+  if (!committed) return std::nullopt;
+  wire::Decision decision = committed->make_decision(query.log(), query.volume());
+  for (const wire::CommitRecord::Part& part : committed->record->parts()) {
+    if (part.volume() == query.volume() && part.stores_outcome())
+      decision.set_outcome(committed->serialize_outcome(map_, part.volume()));
+  }
+  return decision;
 }
 
 }  // namespace twinstore

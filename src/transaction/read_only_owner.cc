@@ -21,7 +21,8 @@ ReadOnlyOwner::ReadOnlyOwner(const NodeContext& node, HybridClock& clock, Applie
                              Replica& replica, Mirror& mirror, VolumeState& state)
     : owner_(node, clock, outbox, replica, mirror, state),
       can_serve_(replica.get_applied().index >= replica.get_consistent_index() &&
-                 state.get_format2_attempts().get_prepares().empty()) {
+                 state.get_format2_attempts().get_prepares().empty()),
+      collection_id_(node.runtime.generate_random()) {
   for (const LogEntry& entry : replica.get_unapplied()) {
     visit_commands(decode_entry_body(*entry.payload).command,
                    [&](CommandKind kind, std::string_view message) {
@@ -32,6 +33,42 @@ ReadOnlyOwner::ReadOnlyOwner(const NodeContext& node, HybridClock& clock, Applie
   }
   owner_.confirm_records =
       std::bind_front(&ReadOnlyOwner::confirm_keys, this, std::vector{hash_volume(owner_.volume)});
+  owner_.find_pending_commits = [this](Timestamp /*timestamp*/) { return find_pending_commits(); };
+  if (can_serve_) start_read(collection_id_, {.expiry = Time::max()});
+}
+
+bool ReadOnlyOwner::has_record(VolumeId log, Timestamp timestamp) const {
+  return owner_.state.has_applied(log, timestamp) || unapplied_records_.contains({log, timestamp});
+}
+
+void ReadOnlyOwner::add_collected_commit(wire::Commit commit) {
+  TWINSTORE_PROBE("read.collect_committed_record");
+  owner_.records.add_sums(commit);
+  add_unapplied_commit(std::move(commit));
+  owner_.records.end_adds(unapplied_commits_.back());
+}
+
+// An earlier write of the same key may be in a log's uncommitted entries. No read of that key is confirmed.
+void ReadOnlyOwner::finish_collection() {
+  replay_.start(owner_.state.select_missing_commits(std::move(collected_commits_)), [this] {
+    is_collected_ = true;
+    for (auto& [call_id, read] : reads_) send_requests(call_id, read);
+    confirm_volume();
+  });
+}
+
+void ReadOnlyOwner::confirm_volume() {
+  next_confirmation_time_ = owner_.node.runtime.now() + kReplyTimeout;
+  owner_.confirm_records([this](bool is_current) { is_volume_confirmed_ |= is_current; });
+}
+
+std::optional<std::vector<const wire::Commit*>> ReadOnlyOwner::find_pending_commits() const {
+  if (!is_volume_confirmed_) return std::nullopt;
+  std::vector<const wire::Commit*> commits;
+  for (const wire::Commit& commit : unapplied_commits_) {
+    if (!owner_.state.has_applied(commit.log(), commit.timestamp())) commits.push_back(&commit);
+  }
+  return commits;
 }
 
 // A recovery may drop the entry, but its transaction has committed, so a commit log would deliver it again.
@@ -60,14 +97,19 @@ void ReadOnlyOwner::confirm_keys(std::vector<uint64_t> key_hashes, std::function
   if (!can_serve_) return done(false);
   if (reads_.size() >= kMaxPendingReadCount) return;
   Runtime& runtime = owner_.node.runtime;
-  const uint64_t call_id = runtime.generate_random();
-  PendingRead& pending = reads_[call_id] = {
-      .key_hashes = std::move(key_hashes), .done = std::move(done), .expiry = runtime.now() + kReplyTimeout};
+  start_read(runtime.generate_random(), {.key_hashes = std::move(key_hashes),
+                                         .done = std::move(done),
+                                         .expiry = runtime.now() + kReplyTimeout});
+}
+
+void ReadOnlyOwner::start_read(uint64_t call_id, PendingRead read) {
+  PendingRead& pending = reads_[call_id] = std::move(read);
   for (const auto& [log, info] : owner_.node.map.get_commit_logs()) pending.logs.insert(log);
   send_requests(call_id, pending);
 }
 
 void ReadOnlyOwner::send_requests(uint64_t call_id, PendingRead& read) const {
+  if (!is_collected_ && call_id != collection_id_) return;
   read.resend_time = owner_.node.runtime.now() + kResendInterval;
   wire::PeerMessage message;
   // The log then appends no further record with a former owner's vote (L2).
@@ -75,6 +117,7 @@ void ReadOnlyOwner::send_requests(uint64_t call_id, PendingRead& read) const {
   wire::PendingWritesRequest& request = *message.mutable_pending_writes_request();
   request.set_volume(owner_.volume);
   request.set_call_id(call_id);
+  request.set_needs_commits(call_id == collection_id_);
   request.mutable_key_hashes()->Add(read.key_hashes.begin(), read.key_hashes.end());
   for (const VolumeId log : read.logs) {
     request.set_log(log);
@@ -82,15 +125,23 @@ void ReadOnlyOwner::send_requests(uint64_t call_id, PendingRead& read) const {
   }
 }
 
-void ReadOnlyOwner::handle_reply(const wire::PendingWritesReply& reply) {
+void ReadOnlyOwner::handle_reply(wire::PendingWritesReply& reply) {
   const auto entry = reads_.find(reply.call_id());
   if (entry == reads_.end()) return;
   PendingRead& read = entry->second;
-  const auto is_applied = [&](Timestamp timestamp) {
-    return owner_.state.has_applied(reply.log(), timestamp) ||
-           unapplied_records_.contains({reply.log(), timestamp});
-  };
-  const bool is_current = std::ranges::all_of(reply.timestamps(), is_applied);
+  if (reply.call_id() == collection_id_) {
+    if (read.logs.erase(reply.log()) == 0) return;
+    for (wire::Commit& commit : *reply.mutable_commits()) {
+      if (!has_record(commit.log(), commit.timestamp())) collected_commits_.push_back(std::move(commit));
+    }
+    if (!read.logs.empty()) return;
+    reads_.erase(entry);
+    return finish_collection();
+  }
+  const auto missing = std::ranges::find_if_not(
+      reply.timestamps(), std::bind_front(&ReadOnlyOwner::has_record, this, reply.log()));
+  const bool is_current = missing == reply.timestamps().end();
+  is_outdated_ |= !is_current && *missing <= reply.max_committed_timestamp();
   if (is_current) {
     read.logs.erase(reply.log());
     if (!read.logs.empty()) return;
@@ -105,6 +156,7 @@ void ReadOnlyOwner::tick() {
   for (auto& [call_id, read] : reads_) {
     if (now >= read.resend_time) send_requests(call_id, read);
   }
+  if (is_collected_ && !is_volume_confirmed_ && now >= next_confirmation_time_) confirm_volume();
   server_.tick(now);
   owner_.snapshots.tick();
 }

@@ -76,6 +76,13 @@ void RecordView::end_add(std::string_view key, int64_t delta) {
   unpin(entry);
 }
 
+void RecordView::end_adds(const wire::Commit& commit) {
+  if (commit.sums().empty()) return;
+  for (const RecordOperation& mutation : decode_operations(commit.mutations())) {
+    if (mutation.is_add()) end_add(mutation.key, mutation.delta);
+  }
+}
+
 void RecordView::unpin(AddTargets::iterator target) {
   if (--target->second.pin_count > 0) return;
   has_unresolved_sum_ |= target->second.has_concurrent_sum;

@@ -60,6 +60,8 @@ class RecordView {
   // Appends the result of each of its adds to `commit`.
   void add_sums(wire::Commit& commit);
   void end_add(std::string_view key, int64_t delta);
+  // Ends each add of `commit`, which has its sums.
+  void end_adds(const wire::Commit& commit);
   // Whether, since the last call, all adds that were concurrent with a key's latest sum have aborted.
   bool take_unresolved_sum_flag() { return std::exchange(has_unresolved_sum_, false); }
 

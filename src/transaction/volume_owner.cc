@@ -20,7 +20,8 @@ void VolumeOwner::replay_if_ready() {
   std::vector<wire::Commit> commits = settler_.log_decisions();
   std::ranges::move(*unreleased_commits_, std::back_inserter(commits));
   unreleased_commits_.reset();
-  replay_.start(std::move(commits), [this] {
+  for (const wire::Commit& commit : commits) writer_.report_if_applied(commit.log(), commit.timestamp());
+  replay_.start(context_.state.select_missing_commits(std::move(commits)), [this] {
     is_open_ = true;
     on_open_();
   });

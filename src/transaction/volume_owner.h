@@ -35,7 +35,7 @@ class VolumeOwner {
 
   OwnerContext context_;
   CommitWriter writer_{context_};
-  CommitReplay replay_{context_, writer_};
+  CommitReplay replay_{context_.records, std::bind_front(&CommitWriter::write_commit, &writer_)};
   Participant participant_{context_, writer_};
   ReadServer read_server_{context_};
   ScanServer scan_server_{context_, participant_};

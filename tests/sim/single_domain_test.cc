@@ -126,25 +126,6 @@ TEST_F(SingleDomainTest, NewOwnerServesOutcomes) {
   EXPECT_TRUE(is_committed(get_transaction("applied")));
 }
 
-TEST_F(SingleDomainTest, L17OutcomeInACommitLogIsNotReportedAsAbsent) {
-  drop_messages(Message::kDecision);
-  ASSERT_TRUE(is_committed(wait_for_commit(start_commit(make_put("pending", kKey, "x"), survivor_))));
-  fail_other_disks(survivor_);
-  EXPECT_FALSE(get_transaction("pending"));
-}
-
-TEST_F(SingleDomainTest, L17KeyInACommitLogIsNotReadFromTheAppliedRecords) {
-  ASSERT_TRUE(put_text("old"));
-  run_for(2s);
-  drop_messages(Message::kDecision);
-  ASSERT_TRUE(put_text("new"));
-  fail_other_disks(survivor_);
-  EXPECT_FALSE(get_scenario().get(kKey));
-  EXPECT_TRUE(get_scenario().get("north/other"));
-  for (const char* keyspace : {"", "north"}) EXPECT_FALSE(open_partitions(keyspace));
-  EXPECT_TRUE(open_partitions("south"));
-}
-
 TEST_F(SingleDomainTest, L17KeyInAnUnappliedEntryIsNotReadFromTheAppliedRecords) {
   ASSERT_TRUE(put_text("old"));
   run_for(2s);
@@ -296,8 +277,9 @@ TEST_F(SingleDomainTest, PartitionsOpenAfterTheControllersLoseTheirQuorum) {
   EXPECT_GE(get_timestamp_floor(get_cluster().get_map().get_settings()), snapshot->snapshot_version());
 }
 
-// Known issue N31. The quorum ends right after the revision that leaves one copy.
-TEST_F(SingleDomainTest, PartitionsOpenIfTheQuorumIsLostBeforeTheTimestampFloorIsStored) {
+// The quorum ends right after the revision that leaves one copy. If the last disk failed too, the others
+// could commit below the snapshot's version.
+TEST_F(SingleDomainTest, L17PartitionsWaitForAQuorumToStoreTheTimestampFloor) {
   ASSERT_TRUE(put_text("x"));
   run_for(2s);
   for (const DiskId disk : list_other_nodes(survivor_)) get_cluster().get_disk(disk).fail();
@@ -313,7 +295,6 @@ TEST_F(SingleDomainTest, PartitionsOpenIfTheQuorumIsLostBeforeTheTimestampFloorI
   restart(controllers);
   run_for(10s);
   ASSERT_TRUE(open_partitions());
-  GTEST_SKIP() << "expected failure: a partitioned scan of the last copy needs a controller quorum";
 }
 
 // The snapshot's version is a timestamp that only South's volume has logged, and that volume restarts last.

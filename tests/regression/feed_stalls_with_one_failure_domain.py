@@ -1,11 +1,8 @@
-"""C44: with one failure domain left, a feed's completeVersion stays below the last commit.
-
-The control leaves two failure domains.
-"""
+"""With one failure domain left, `changes --until-now` prints the last commit and ends."""
 
 import time
 
-from lab_fixture import IS_CONTROL, Lab, describe_process, make_put, run_script
+from lab_fixture import Lab, describe_process, make_put, run_script
 
 
 def check_changes() -> bool:
@@ -16,12 +13,11 @@ def check_changes() -> bool:
         time.sleep(4)
         lab.commit_mutations(make_put("north/license", "issued"))
         time.sleep(2)
-        if not IS_CONTROL:
-            lab.inject_fault("kill", "node:north-02")
+        lab.inject_fault("kill", "node:north-02")
         time.sleep(4)
         process = lab.run_cli_command(*arguments)
         print(describe_process(process))
-        return process.returncode != 0
+        return process.returncode != 0 or "north/license" not in process.stdout
 
 
 run_script(check_changes)
