@@ -1,6 +1,6 @@
 # N27: a scan in an isolated site loses its snapshot in the other
 
-Model-written. A model that tested the core found it. Open.
+Model-written. A model that tested the core found it. [Fixed](../decisions/long-scans.md) by a third attempt.
 
 **Symptom.** A partitioned scan read pages from an isolated site for 75 s, and was aborted when it failed over.
 
@@ -14,4 +14,4 @@ A model that tested it showed that one abandoned scan then took the room for a l
 
 **Not tried.** `Twinstore-Slow-Node` would refuse nothing, but the Python and TypeScript clients would have to leave their site for it.
 
-**Test.** `ScanFailoverTest.ScanInAnIsolatedSiteKeepsItsSnapshotInTheOther`, a strict expected failure.
+**Test.** `IsolatedScanTest`.

@@ -2,7 +2,7 @@
 
 Model-written. Found by a model that tested transactions and scans. Line numbers are those of commit d791b1c.
 
-**Open.** Its expected failure is `tests/known_issues/transactions/rolling_restart_aborts_scan.py`. Only `backup create` recovers.
+**Fixed** later, by [passing snapshots between copies](../decisions/long-scans.md).
 
 **Promises:** A16, O5.
 
@@ -20,7 +20,7 @@ Model-written. Found by a model that tested transactions and scans. Line numbers
 
 **Mitigation.** `backup create` starts again with a new snapshot, up to four times, and so repeats its work. `test_backup_across_restarts.py` fails without that. A continuous backup's base already continues from its last key.
 
-**Why scans still abort.** These designs were compared on paper, and none was built:
+**Why scans still aborted.** These designs were compared on paper, and none was built:
 
 | Design | Obstacle |
 |---|---|

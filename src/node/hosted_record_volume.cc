@@ -17,6 +17,7 @@ void HostedRecordVolume::apply_map() {
       std::exchange(is_outvoted_, is_outvoted(get_node().map.get_volume(volume), get_disk()));
   // The scrub that ends a verdict says nothing about earlier snapshots.
   if (was_outvoted && !is_outvoted_) get_state().get_snapshots().release_closed_snapshots();
+  if (is_outvoted_) snapshot_receiver_.cancel_transfer();
   HostedVolume::apply_map();
   if (!get_replication().is_owner()) is_verdict_pending_ = false;
   if (!get_replication().is_owner() || std::exchange(tenure_, tenure) == tenure) return;
@@ -128,9 +129,19 @@ void HostedRecordVolume::handle_scan_read(NodeId sender, const wire::ScanRead& r
   serve_snapshot_read(get_node(), get_state(), sender, read);
 }
 
+void HostedRecordVolume::handle_snapshot_transfer(const wire::SnapshotTransfer& transfer) {
+  if (is_suspended() || may_be_outvoted(transfer.volume())) return;
+  if (transfer.has_offer() && get_replication().is_in_sync()) snapshot_receiver_.handle_offer(transfer);
+  if (transfer.has_page()) snapshot_receiver_.handle_page(transfer);
+  if (transfer.has_request()) snapshot_sender_.handle_request(transfer);
+  if (transfer.has_has_snapshot()) snapshot_sender_.handle_confirmation(transfer);
+}
+
 void HostedRecordVolume::tick() {
   get_state().get_snapshots().release_expired(services_.snapshot_leases,
                                               !owner_ && !get_replication().is_in_sync());
+  if (!is_suspended()) snapshot_sender_.tick();
+  snapshot_receiver_.tick();
   HostedVolume::tick();
   if (owner_) owner_->tick();
   if (read_only_owner_ && read_only_owner_->is_outdated()) read_only_owner_.reset();

@@ -5,6 +5,8 @@
 #include "node/hosted_volume.h"
 #include "transaction/gap_filler.h"
 #include "transaction/read_only_owner.h"
+#include "transaction/snapshot_receiver.h"
+#include "transaction/snapshot_sender.h"
 #include "transaction/takeover_barrier.h"
 #include "transaction/volume_owner.h"
 
@@ -19,6 +21,7 @@ struct RecordVolumeServices {
   AppliedOutbox outbox;
   TakeoverBarrier barrier;
   SnapshotLeases snapshot_leases;
+  ScratchVolumeIds scratch_ids;
 };
 
 // A copy of a keyspace's volume. Its owner serves reads and locks records.
@@ -41,6 +44,7 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   [[nodiscard]] OwnerContext* find_owner_context();
   // Reads a snapshot; any copy that has it may answer.
   void handle_scan_read(NodeId sender, const wire::ScanRead& read);
+  void handle_snapshot_transfer(const wire::SnapshotTransfer& transfer);
   // While set, a scrub has outvoted this owner's copy, and the map does not have the result yet.
   void set_verdict_pending(bool is_pending) { is_verdict_pending_ = is_pending; }
 
@@ -58,6 +62,11 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   [[nodiscard]] VolumeState& get_state() const { return static_cast<VolumeState&>(get_state_machine()); }
 
   RecordVolumeServices& services_;
+  SnapshotSender snapshot_sender_{get_node(), get_replication().get_replica(), get_state().get_snapshots(),
+                                  services_.snapshot_leases};
+  SnapshotReceiver snapshot_receiver_{get_node(), get_replication().get_replica(),
+                                      get_state().get_snapshots(), services_.snapshot_leases,
+                                      services_.scratch_ids};
   // The latest in which this copy was named the owner.
   Tenure tenure_{};
   // That tenure's barrier has passed, and its mirror does not serve yet.

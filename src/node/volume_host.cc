@@ -4,6 +4,7 @@
 
 #include "cluster/outvoted_copy.h"
 #include "common/check.h"
+#include "node/snapshot_retention.h"
 #include "replication/write_set.h"
 
 namespace twinstore {
@@ -59,7 +60,9 @@ void VolumeHost::attach_disk(LocalDisk disk, std::vector<StoredVolume> volumes) 
   const Time now = context_.runtime.now();
   std::map<VolumeId, Time> return_times = std::exchange(full_disk_return_times_[disk.id], {});
   for (const StoredVolume& stored : volumes) {
-    if (context_.map.find_volume(stored.id) != nullptr) {
+    if (is_scratch_volume(stored.id)) {
+      disk.store.remove_volume(stored.id);
+    } else if (context_.map.find_volume(stored.id) != nullptr) {
       add_copy(disk, stored);
       unlisted_copies_[{stored.id, disk.id}] = {now, return_times.try_emplace(stored.id, now).first->second};
     } else {
@@ -267,6 +270,13 @@ void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
       return services_.barrier.handle_reply(*message.mutable_barrier_reply());
     case wire::PeerMessage::kSnapshotLease:
       return services_.snapshot_leases.set_lease(message.snapshot_lease());
+    case wire::PeerMessage::kSnapshotTransfer: {
+      const wire::SnapshotTransfer& transfer = message.snapshot_transfer();
+      if (auto* copy =
+              as_record_volume(transfer.volume(), find_copy(transfer.volume(), transfer.target_disk())))
+        copy->handle_snapshot_transfer(transfer);
+      return;
+    }
     case wire::PeerMessage::kScanRead:
       return handle_scan_read(sender, message.scan_read());
     case wire::PeerMessage::kOwnerScanRequest:
@@ -303,6 +313,7 @@ void VolumeHost::resume_transactions() {
 }
 
 void VolumeHost::sweep_copies() {
+  update_snapshot_leases(context_, disks_, services_.snapshot_leases);
   for (auto entry = unlisted_copies_.begin(); entry != unlisted_copies_.end();) {
     const auto [volume, disk] = (entry++)->first;
     try_delete_copy(volume, disk);

@@ -51,6 +51,9 @@ class CellBuffer {
   // False while the log is replayed over a snapshot whose chunks are partly ahead of it.
   [[nodiscard]] bool is_exact() const { return is_exact_; }
   void set_exact(bool is_exact) { is_exact_ = is_exact; }
+  // Of the log entry that is being applied.
+  [[nodiscard]] LogIndex get_entry_index() const { return entry_index_; }
+  void set_entry_index(LogIndex index) { entry_index_ = index; }
 
   [[nodiscard]] DiskStore& get_store() const { return store_; }
   // The writes that the store has not been given yet.
@@ -80,6 +83,7 @@ class CellBuffer {
   CellMap buffered_;
   size_t buffered_bytes_ = 0;
   bool is_exact_ = true;
+  LogIndex entry_index_ = 0;
   // Batches that the store has not made visible yet, oldest first.
   std::deque<std::shared_ptr<const CellMap>> writing_;
   // Few reads go to the store at a time, which bounds the memory of their values.

@@ -164,6 +164,7 @@ void Replica::apply_committed() {
     unapplied_bytes_ -= entry.payload->size();
     if (is_commit_log(volume_)) applied_record_bytes_ += entry.payload->size();
     cells_.set_exact(applied_.index >= get_consistent_index());
+    cells_.set_entry_index(entry.index);
     applied_ = {entry.epoch, entry.index};
     const std::string_view command = decode_entry_body(*entry.payload).command;
     entry.epoch < header_.salvage().epoch() ? apply_salvaged(entry, command)

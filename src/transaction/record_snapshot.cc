@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
+
 #include "transaction/outcome_location.h"
 #include "transaction/record_cell.h"
 
@@ -13,6 +15,26 @@ uint64_t hash_record(const v1::Record& record) {
   const std::string cell = encode_record(record.version(), record.value());
   return XXH3_64bits_withSeed(cell.data(), cell.size(),
                               XXH3_64bits(record.key().data(), record.key().size()));
+}
+
+// Bounds the values that are read together with their keys.
+constexpr size_t kMaxKeyScanBytes = 1 << 20;
+
+// Both pages start at the same key. The result ends with the one that ends first.
+CellPage override_page(CellPage base, CellPage changes) {
+  std::optional<std::string> last_key;
+  for (const CellPage* page : {&base, &changes}) {
+    if (!page->is_last && (!last_key || page->cells.back().first < *last_key))
+      last_key = page->cells.back().first;
+  }
+  CellPage merged{.is_last = !last_key};
+  // Of two equal keys, the union takes that of its first range.
+  std::set_union(std::move_iterator(changes.cells.begin()), std::move_iterator(changes.cells.end()),
+                 std::move_iterator(base.cells.begin()), std::move_iterator(base.cells.end()),
+                 std::back_inserter(merged.cells),
+                 [](const auto& left, const auto& right) { return left.first < right.first; });
+  while (last_key && merged.cells.back().first > *last_key) merged.cells.pop_back();
+  return merged;
 }
 
 }  // namespace
@@ -40,6 +62,41 @@ void RecordSnapshot::apply_mutation(const RecordOperation& mutation, Timestamp c
   change.add_version = std::max(change.add_version, commit_timestamp);
 }
 
+void RecordSnapshot::store_records(VolumeId scratch_volume,
+                                   const google::protobuf::RepeatedPtrField<v1::Record>& records, Task done) {
+  if (records.empty()) return done();
+  v1::Value placeholder;
+  placeholder.set_integer(0);
+  CellMap cells;
+  for (const v1::Record& record : records) {
+    changes_.erase(record.key());
+    cells[record.key()] =
+        encode_record(record.version(), record.version() == 0 ? placeholder : record.value());
+  }
+  if (!stored_changes_) stored_changes_.emplace(store_, scratch_volume);
+  stored_changes_->write(std::move(cells), lifetime_.bind(std::move(done)));
+}
+
+void RecordSnapshot::list_changed_keys(const std::string& start_key, size_t max_count, WorkClass work_class,
+                                       std::function<void(KeyPage)> done) {
+  auto merge_keys = [this, start_key, max_count, done = std::move(done)](CellPage stored) {
+    CellPage buffered;
+    auto change = changes_.lower_bound(start_key);
+    for (; change != changes_.end() && buffered.cells.size() < max_count; ++change)
+      buffered.cells.emplace_back(change->first, "");
+    buffered.is_last = change == changes_.end();
+    CellPage merged = override_page(std::move(stored), std::move(buffered));
+    KeyPage page;
+    if (!merged.is_last) page.next_key = merged.cells.back().first + '\0';
+    for (auto& [key, cell] : merged.cells) page.keys.push_back(std::move(key));
+    done(std::move(page));
+  };
+  if (!stored_changes_) return merge_keys({.is_last = true});
+  store_.scan({stored_changes_->get_space(), start_key, "", kMaxKeyScanBytes, max_count, nullptr,
+               lifetime_.make_token()},
+              work_class, lifetime_.bind(std::move(merge_keys)));
+}
+
 void RecordSnapshot::read(NodeId sender, const wire::ScanRead& read,
                           std::function<void(wire::ScanReadReply)> done) {
   active_calls_.emplace(sender, read.call_id());
@@ -48,13 +105,22 @@ void RecordSnapshot::read(NodeId sender, const wire::ScanRead& read,
         [this, sender, read, done = std::move(done)] { this->read(sender, read, done); });
     return;
   }
-  store_.scan({space_, read.start_key(), read.end_key(), read.max_bytes(), read.max_count(), stored_,
-               lifetime_.make_token()},
-              static_cast<WorkClass>(read.priority()),
-              lifetime_.bind([this, sender, read, done = std::move(done)](CellPage page) {
-                active_calls_.erase({sender, read.call_id()});
-                done(merge_page(read, std::move(page)));
-              }));
+  const auto scan_space = [this, read](CellSpace space, std::shared_ptr<const StoreSnapshot> snapshot,
+                                       std::function<void(CellPage)> handle_page) {
+    store_.scan({space, read.start_key(), read.end_key(), read.max_bytes(), read.max_count(),
+                 std::move(snapshot), lifetime_.make_token()},
+                static_cast<WorkClass>(read.priority()), lifetime_.bind(std::move(handle_page)));
+  };
+  auto finish_read = [this, sender, read, done = std::move(done)](CellPage page) {
+    active_calls_.erase({sender, read.call_id()});
+    done(merge_page(read, std::move(page)));
+  };
+  if (!stored_changes_) return scan_space(space_, stored_, std::move(finish_read));
+  scan_space(stored_changes_->get_space(), nullptr, [this, scan_space, finish_read](CellPage changes) {
+    scan_space(space_, stored_, [finish_read, changes = std::move(changes)](CellPage base) mutable {
+      finish_read(override_page(std::move(base), std::move(changes)));
+    });
+  });
 }
 
 wire::ScanReadReply RecordSnapshot::merge_page(const wire::ScanRead& read, CellPage page) const {

@@ -6,6 +6,7 @@
 #include "common/keys.h"
 #include "replication/cell_buffer.h"
 #include "transaction/record_operation.h"
+#include "transaction/scratch_cells.h"
 #include "twinstore/wire/scan.pb.h"
 
 namespace twinstore {
@@ -18,6 +19,20 @@ class RecordSnapshot {
 
   void write(std::string_view key, CellValue cell);
   void apply_mutation(const RecordOperation& mutation, Timestamp commit_timestamp);
+  // Replaces records on the disk, in the scratch volume that the first call names. One with version 0 is
+  // absent. Call it only before the first read.
+  void store_records(VolumeId scratch_volume, const google::protobuf::RepeatedPtrField<v1::Record>& records,
+                     Task done);
+
+  struct KeyPage {
+    std::vector<std::string> keys;
+    // Absent if no key follows.
+    std::optional<std::string> next_key;
+  };
+  // Lists, in order, about `max_count` keys. Together the pages have every record that has changed since the
+  // construction.
+  void list_changed_keys(const std::string& start_key, size_t max_count, WorkClass work_class,
+                         std::function<void(KeyPage)> done);
 
   // `done` is not called if the snapshot is destroyed first, and it may destroy the snapshot.
   void read(NodeId sender, const wire::ScanRead& read, std::function<void(wire::ScanReadReply)> done);
@@ -43,6 +58,8 @@ class RecordSnapshot {
   const CellSpace space_;
   std::map<std::string, Change, std::less<>> changes_;
   std::shared_ptr<const StoreSnapshot> stored_;
+  // They override `stored_`, and have no key of `changes_`.
+  std::optional<ScratchCells> stored_changes_;
   // Reads that arrived before `stored_`.
   std::vector<Task> waiting_reads_;
   std::set<std::pair<NodeId, uint64_t>> active_calls_;

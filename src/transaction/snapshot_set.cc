@@ -33,12 +33,16 @@ void SnapshotLeases::add_initial_lease(SnapshotId snapshot) {
 
 void SnapshotLeases::set_lease(const wire::SnapshotLease& lease) {
   Lease& known = leases_[{lease.snapshot_id(), lease.scan_id()}];
+  // A shorter lease is a scrub's, which does not fail over.
+  const bool is_in_both_sites = known.is_in_both_sites || (is_other_site_reachable_ &&
+                                                           lease.duration_ms() * 1ms > kInitialSnapshotLease);
   if (known.is_final && !lease.is_final()) return TWINSTORE_PROBE("snapshot.ignore_late_lease");
   if (known.is_continued && lease.is_first_page()) return;
   const Time now = runtime_.now();
   known = {.expiry = now + lease.duration_ms() * 1ms,
            .is_final = lease.is_final(),
-           .is_continued = !lease.is_first_page()};
+           .is_continued = !lease.is_first_page(),
+           .is_in_both_sites = is_in_both_sites};
   if (lease.is_final()) known.eviction_time = now + kFinalProtectionPeriod;
   if (lease.is_first_page())
     known.use = lease.is_partitioned() ? SnapshotUse::kUnread : SnapshotUse::kEvictable;
@@ -47,6 +51,40 @@ void SnapshotLeases::set_lease(const wire::SnapshotLease& lease) {
   for (auto other = leases_.lower_bound({lease.snapshot_id(), 0});
        other != leases_.end() && other->first.first == lease.snapshot_id(); ++other) {
     if (!other->second.is_final) other->second.expiry = now + kSnapshotLease;
+  }
+}
+
+void SnapshotLeases::merge_lease(const wire::SnapshotLease& lease) {
+  const auto known = leases_.find({lease.snapshot_id(), lease.scan_id()});
+  if (known == leases_.end()) return set_lease(lease);
+  if (!known->second.is_final)
+    known->second.expiry = std::max(known->second.expiry, runtime_.now() + lease.duration_ms() * 1ms);
+}
+
+std::vector<wire::SnapshotLease> SnapshotLeases::list_leases(SnapshotId snapshot) const {
+  const Time now = runtime_.now();
+  std::vector<wire::SnapshotLease> leases;
+  for (auto entry = leases_.lower_bound({snapshot, 0});
+       entry != leases_.end() && entry->first.first == snapshot; ++entry) {
+    const Lease& known = entry->second;
+    if (known.expiry <= now) continue;
+    wire::SnapshotLease& lease = leases.emplace_back();
+    lease.set_snapshot_id(snapshot);
+    lease.set_scan_id(entry->first.second);
+    lease.set_duration_ms((known.expiry - now) / 1ms);
+    lease.set_is_final(known.is_final);
+    lease.set_is_first_page(!known.is_continued);
+    lease.set_is_partitioned(known.use == SnapshotUse::kUnread);
+  }
+  return leases;
+}
+
+void SnapshotLeases::renew_for_other_site() {
+  const Time now = runtime_.now();
+  for (auto& [id, lease] : leases_) {
+    if (!lease.is_in_both_sites || lease.is_final || lease.expiry <= now) continue;
+    lease.eviction_time = std::min(lease.eviction_time, lease.expiry);
+    lease.expiry = now + kSnapshotLease;
   }
 }
 
@@ -73,8 +111,15 @@ void SnapshotSet::pin(const wire::SnapshotStep& step, Timestamp max_timestamp, c
   const SnapshotId id = step.snapshot_id();
   if (!cells.is_exact() || snapshots_.size() >= kMaxPinnedCount || snapshots_.contains(id)) return;
   snapshots_[id] = {.records = std::make_unique<RecordSnapshot>(cells, kFirstOutcomeKey, kEndRecordKey),
+                    .capture_index = cells.get_entry_index(),
+                    .first_later_index = cells.get_entry_index(),
                     .pin_timestamp = max_timestamp,
                     .priority = static_cast<WorkClass>(step.priority())};
+}
+
+void SnapshotSet::add_snapshot(SnapshotId id, Snapshot snapshot) {
+  TWINSTORE_CHECK(snapshot.timestamp != 0);
+  if (snapshots_.size() < kMaxPinnedCount) snapshots_.try_emplace(id, std::move(snapshot));
 }
 
 void SnapshotSet::close(SnapshotId id, Timestamp timestamp) {

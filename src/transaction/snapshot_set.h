@@ -35,7 +35,16 @@ class SnapshotLeases {
   // The initial lease belongs to the scan whose id is the snapshot's.
   void add_initial_lease(SnapshotId snapshot);
   void set_lease(const wire::SnapshotLease& lease);
+  // For a lease from list_leases() on another node. It shortens none.
+  void merge_lease(const wire::SnapshotLease& lease);
+  // The unexpired ones, with their remaining durations.
+  [[nodiscard]] std::vector<wire::SnapshotLease> list_leases(SnapshotId snapshot) const;
+  void set_other_site_reachable(bool is_reachable) { is_other_site_reachable_ = is_reachable; }
+  // A scan may be reading the other site's copies, whose renewals do not arrive. This renews each lease that
+  // the other site may know. Beyond its last real renewal, such a lease is evictable.
+  void renew_for_other_site();
   void remove_expired();
+  [[nodiscard]] bool is_empty() const { return leases_.empty(); }
   [[nodiscard]] SnapshotUse get_use(SnapshotId snapshot) const;
 
  private:
@@ -47,15 +56,19 @@ class SnapshotLeases {
     Time eviction_time = Time::max();
     // Not set for an initial lease.
     bool is_continued = false;
+    // It began while the other site was reachable.
+    bool is_in_both_sites = false;
   };
 
   const Runtime& runtime_;
+  bool is_other_site_reachable_ = true;
   // By snapshot and scan. An ended lease stays for a while, because a release can overtake the pin, which
   // would then get a new initial lease.
   std::map<std::pair<SnapshotId, uint64_t>, Lease> leases_;
 };
 
 // One copy's open snapshots. Every copy that applies a pin has the snapshot, so it survives a failover.
+// SnapshotSender gives it to the copies that restart or join later.
 //
 // A snapshot is pinned before its timestamp T is chosen, and T is at least every timestamp applied by
 // then. It therefore consists of the records at the pin, plus the later commits up to T (C8).
@@ -72,6 +85,10 @@ class SnapshotSet {
 
   struct Snapshot {
     std::unique_ptr<RecordSnapshot> records;
+    // `records` were captured when this entry was being applied or was the last one applied.
+    LogIndex capture_index = 0;
+    // The first entry that has writes after the capture.
+    LogIndex first_later_index = 0;
     Timestamp pin_timestamp = 0;
     // 0 until it is closed.
     Timestamp timestamp = 0;
@@ -83,6 +100,9 @@ class SnapshotSet {
   };
   // Null if this copy does not have it.
   [[nodiscard]] const Snapshot* find_snapshot(SnapshotId id) const;
+  [[nodiscard]] const std::map<SnapshotId, Snapshot>& get_all() const { return snapshots_; }
+  // For a closed snapshot from another copy.
+  void add_snapshot(SnapshotId id, Snapshot snapshot);
   [[nodiscard]] bool has_unclosed_snapshot() const;
   [[nodiscard]] bool is_full(const wire::SnapshotStep& pin) const;
 

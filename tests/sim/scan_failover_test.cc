@@ -32,40 +32,70 @@ TEST_F(ScanFailoverTest, BatchScanContinuesThroughTheSiteThatWinsALinkCut) {
   EXPECT_EQ(record_count, kRecordCount);
 }
 
-// N27: an isolated node's renewals of the snapshot's lease do not reach the serving site.
-TEST_F(ScanFailoverTest, ScanInAnIsolatedSiteKeepsItsSnapshotInTheOther) {
-  start_cluster(2);
-  constexpr int kRecordCount = 20;
-  for (int index = 0; index < kRecordCount; ++index)
-    ASSERT_TRUE(put_text("text", fmt::format("north/{}", index)));
-  Client& client = get_cluster().add_client(kNorth);
-  v1::ScanRequest request;
-  const auto read_page = [&] {
-    return get_scenario().wait_for_call<v1::ScanResponse>([&](auto done) {
-      client.scan(request, {.priority = WorkClass::kBatch, .timeout = 10s, .node_affinity = 0},
-                  std::move(done));
-    });
-  };
-  request.set_prefix("north/");
-  request.set_partition_count(1);
-  request.set_page_token(read_page().value().partition_tokens(0));
-  request.clear_partition_count();
-  request.set_limit(1);
-  cut(get_cluster().list_peers(kNorth), get_cluster().list_peers(kSouth));
-  cut(get_cluster().list_peers(kNorth), {kWitness});
-  for (int index = 0; index < kRecordCount - 1; ++index) {
-    const auto page = read_page();
-    ASSERT_TRUE(page) << index << ": " << page.error().message;
-    ASSERT_EQ(page->records_size(), 1);
-    request.set_page_token(page->next_page_token());
-    run_for(5s);
+// An isolated node's renewals of the snapshot's lease do not reach the serving site.
+class IsolatedScanTest : public ScenarioTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  // Reads all pages but the last from North, for 95 s.
+  void SetUp() override {
+    start_cluster(GetParam());
+    constexpr int kRecordCount = 20;
+    for (int index = 0; index < kRecordCount; ++index)
+      ASSERT_TRUE(put_text("old", fmt::format("north/{:02}", index)));
+    client_ = &get_cluster().add_client(kNorth);
+    request_.set_prefix("north/");
+    request_.set_partition_count(1);
+    request_.set_page_token(read_page().value().partition_tokens(0));
+    request_.clear_partition_count();
+    request_.set_limit(1);
+    ASSERT_TRUE(put_text("new", "north/19"));
+    cut(get_cluster().list_peers(kNorth), get_cluster().list_peers(kSouth));
+    cut(get_cluster().list_peers(kNorth), {kWitness});
+    for (int index = 0; index < kRecordCount - 1; ++index) {
+      const auto page = read_page();
+      ASSERT_TRUE(page) << index << ": " << page.error().message;
+      request_.set_page_token(page->next_page_token());
+      run_for(5s);
+    }
   }
+
+  Result<v1::ScanResponse> read_page() {
+    return get_scenario().wait_for_call<v1::ScanResponse>([&](auto done) {
+      client_->scan(request_, {.priority = WorkClass::kBatch, .timeout = 10s, .node_affinity = 0},
+                    std::move(done));
+    });
+  }
+
+ private:
+  Client* client_ = nullptr;
+  v1::ScanRequest request_;
+};
+
+TEST_P(IsolatedScanTest, ScanKeepsItsSnapshotInTheOtherSite) {
   cut_power(get_cluster().list_peers(kNorth));
   const auto last_page = read_page();
-  ASSERT_FALSE(last_page) << "N27 is fixed: require the page, and remove the README's entry";
-  ASSERT_EQ(last_page.error().code, ErrorCode::kAborted);
-  GTEST_SKIP() << "expected failure: N27";
+  ASSERT_TRUE(last_page) << last_page.error().message;
+  EXPECT_EQ(last_page->records(0).value().text(), "old");
 }
+
+TEST_P(IsolatedScanTest, SnapshotGivesWayToARebuild) {
+  cut_power(get_cluster().list_peers(kNorth));
+  drop_messages(Message::kFetch);
+  cut_power({get_south_member()});
+  run_for(70s);
+  const auto last_page = read_page();
+  ASSERT_FALSE(last_page);
+  EXPECT_EQ(last_page.error().code, ErrorCode::kAborted);
+}
+
+TEST_P(IsolatedScanTest, SnapshotExpiresOnceTheSitesAreConnected) {
+  get_scenario().heal_cluster();
+  run_for(80s);
+  const auto last_page = read_page();
+  ASSERT_FALSE(last_page);
+  EXPECT_EQ(last_page.error().code, ErrorCode::kAborted);
+}
+
+INSTANTIATE_TEST_SUITE_P(CopiesPerSite, IsolatedScanTest, testing::Values(1, 2));
 
 TEST_F(ScanFailoverTest, PartitionedScanFailsOverFromAnIsolatedSite) {
   start_cluster(2);
