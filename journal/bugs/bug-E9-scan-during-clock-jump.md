@@ -17,4 +17,4 @@ the coordinator releases the snapshot and opens another. A node that has missed 
 
 **Remains.** A move of up to 10 ms cannot be told from the drift that leases tolerate. It can still reorder two commits that are closer together than the move.
 
-**Expected failure.** `ScanKnownIssueTest.ScanAfterASmallClockStepIsExpectedToOmitAnEarlierCommit`.
+That is now a [documented limit](../decisions/snapshot-order.md).

@@ -70,5 +70,57 @@ INSTANTIATE_TEST_SUITE_P(Steps, ClockJumpScanTest,
                          testing::Combine(testing::Values<Duration>(600s, 100ms, -100ms, -600s),
                                           testing::Values(0, 1)));
 
+// HybridClock takes a step of up to 10 ms for drift, so the scan is not opened again. These tests show the
+// two orders that still hold; see "Real-time order in a snapshot" in docs/guarantees.md.
+class SmallClockStepScanTest : public ScenarioTest {
+ protected:
+  // Volume 1 is pinned, then `commit_writes` runs, and then volume 2, whose owner has missed the step.
+  v1::ScanResponse scan_during_writes(const std::function<void()>& commit_writes) {
+    start_cluster({.keyspaces = {{"north", kNorth, 1}, {"other", kNorth, 1}}, .scrub_interval = 24h});
+    // Without the link's round trip, two commits take less time than the step.
+    cut_power(get_cluster().list_nodes(kSouth));
+    run_for(70s);
+    EXPECT_NE(get_owner(1), get_owner(2));
+    const FaultId heartbeats = hold_messages(Message::kHeartbeat, {get_owner(2)});
+    const FaultId pins = hold_messages(Message::kOwnerScanRequest, {get_owner(2)});
+    Client& client = get_cluster().add_client(kNorth, {get_owner(1)}, {.route_to_owners = false});
+    for (const PeerId peer : get_cluster().list_peers())
+      get_cluster().get_machine(peer).set_wall_clock_skew(9ms);
+    run_for(110ms);
+
+    std::optional<v1::ScanResponse> page;
+    const auto pin_count = count_messages(&Message::has_owner_scan_request);
+    client.scan({}, {.priority = WorkClass::kBatch}, [&](auto response) { page = response.value(); });
+    EXPECT_TRUE(wait_until([&] { return *pin_count > 0; }));
+    commit_writes();
+    get_network().remove_fault(pins);
+    EXPECT_TRUE(wait_until([&] { return page.has_value(); }));
+    get_network().remove_fault(heartbeats);
+    return page.value_or(v1::ScanResponse());
+  }
+
+  Timestamp commit_at_owner(VolumeId volume, const v1::CommitRequest& request) {
+    return wait_for_commit(start_commit(request, get_owner(volume))).value().version();
+  }
+};
+
+TEST_F(SmallClockStepScanTest, WritesThatAreTenMillisecondsApartKeepTheirOrder) {
+  const v1::ScanResponse page = scan_during_writes([&] {
+    commit_at_owner(1, make_put("first", "north/first", "text"));
+    run_for(10ms);
+    commit_at_owner(2, make_put("second", "other/second", "text"));
+  });
+  EXPECT_EQ(page.records_size(), 2);
+}
+
+TEST_F(SmallClockStepScanTest, WriteWithAConditionOnAnEarlierOneKeepsItsOrder) {
+  const v1::ScanResponse page = scan_during_writes([&] {
+    v1::CommitRequest second = make_put("second", "other/second", "text");
+    add_condition(second, "north/first", commit_at_owner(1, make_put("first", "north/first", "text")));
+    commit_at_owner(2, second);
+  });
+  EXPECT_EQ(page.records_size(), 2);
+}
+
 }  // namespace
 }  // namespace twinstore::sim

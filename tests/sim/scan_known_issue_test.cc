@@ -33,35 +33,6 @@ class ScanKnownIssueTest : public ScenarioTest {
   v1::ScanRequest request_;
 };
 
-// E9: HybridClock treats a step of up to 10 ms as drift, so the coordinator does not reopen the snapshot.
-TEST_F(ScanKnownIssueTest, ScanAfterASmallClockStepIsExpectedToOmitAnEarlierCommit) {
-  start_cluster({.keyspaces = {{"north", kNorth, 1}, {"other", kNorth, 1}}, .scrub_interval = 24h});
-  // Without the link's round trip, two commits take less time than the step.
-  cut_power(get_cluster().list_nodes(kSouth));
-  run_for(70s);
-  ASSERT_NE(get_owner(1), get_owner(2));
-  const FaultId heartbeats = hold_messages(Message::kHeartbeat, {get_owner(2)});
-  const FaultId pins = hold_messages(Message::kOwnerScanRequest, {get_owner(2)});
-  Client& client = get_cluster().add_client(kNorth, {get_owner(1)}, {.route_to_owners = false});
-  for (const PeerId peer : get_cluster().list_peers())
-    get_cluster().get_machine(peer).set_wall_clock_skew(9ms);
-  run_for(110ms);
-
-  std::optional<Result<v1::ScanResponse>> page;
-  const auto pin_count = count_messages(&Message::has_owner_scan_request);
-  client.scan({}, {.priority = WorkClass::kBatch}, [&](auto response) { page = std::move(response); });
-  ASSERT_TRUE(wait_until([&] { return *pin_count > 0; }));
-  for (const auto& [volume, key] : {std::pair(1, "north/first"), std::pair(2, "other/second")})
-    ASSERT_TRUE(is_committed(wait_for_commit(start_commit(make_put(key, key, "text"), get_owner(volume)))));
-  get_network().remove_fault(pins);
-  ASSERT_TRUE(wait_until([&] { return page.has_value(); }));
-  get_network().remove_fault(heartbeats);
-  const v1::ScanResponse response = page.value_or(v1::ScanResponse()).value();
-  ASSERT_EQ(response.records_size(), 1) << "the bug is fixed: require both records";
-  ASSERT_EQ(response.records(0).key(), "other/second");
-  GTEST_SKIP() << "expected failure: a scan contains a commit and omits one that was acknowledged before it";
-}
-
 // B27
 TEST_F(ScanKnownIssueTest, PageIsExpectedToWaitSecondsForAnIsolatedNode) {
   start_cluster(2);
