@@ -35,9 +35,10 @@ A forced recovery can lose a change. The nodes' map outlines hold the settings, 
 
 ## Heartbeat and suspicion timeout
 
-These need no agreement for safety, but a mixture evicts healthy nodes: one that slows to a heartbeat a second is silent to a peer that still suspects after 400 ms. Two
-steps by the operator, first the timeout and then the interval, would work in one direction and need the reverse order in the other. Instead each process keeps the shorter interval and
-the longer timeout for one suspicion timeout. The lease is left out of this, because the argument above needs it to follow the revision.
+These need no agreement for safety. The first guess was that a mixture would evict healthy nodes, because one that slows to a heartbeat a second is silent to a peer that still suspects after 400 ms.
+With every process switching at once, and one node 1.5 s late, the simulator evicted nothing: the active controller always has the new timeout first, and peers keep the deadlines that they computed earlier.
+What does happen is that the last short lease lapses before the first slow heartbeat, so every read waits. Each process therefore keeps the shorter interval and the longer timeout for one suspicion timeout.
+The lease is left out of this, because the argument above needs it to follow the revision.
 
 The detectors hold a reference to the one `Timing` of their process. Constructing them again on a change would need no edit to them, but would forget every backoff and blank the status for a moment.
 
@@ -57,6 +58,15 @@ Its path stays in the file: in the map it would let an admin token append to any
 The active controller's file is no guide, since the lease and `[control]` had an effect only on nodes. A majority is wrong in the case that caused the bug, if most nodes were added later. So nodes report
 their files, and the controller takes the safest value of each setting. Taking the maxima keeps "three heartbeats" true, because it holds in each file. A node that was down at the adoption may have granted
 its own file's lease, so until the former duration is dropped, a restarted node also waits for that.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| Each rule removed in turn: the grant's duration, the former duration, the interim timing, the merge after a forced recovery | A scripted test fails for each. The first versions of the tests missed two: the grantors applied the longer lease themselves, and the interim timing prevents no eviction. |
+| 600 seeds of random timing changes amid random faults, with unequal files | No violation. Its first 20 seeds caught none of the removals, so it shows that changes break nothing else, and the scripted tests guard the lease. |
+| A lab of 160e5a6 with leases of 3,000 and 900 ms in its files, restarted on this code | Adopted 3,000 ms, and named the other node. |
+| Five changes, a link cut and a node restart on that lab, under 60 commits and 2,000 reads a second for 75 s | No wrong answer, error or timeout, and no eviction from the four changes before the cut. One run. |
 
 ## What stays in the files
 

@@ -100,6 +100,8 @@ TEST_F(SettingsTest, OwnerWhoseFileHasALongerLeaseServesNoStaleRead) {
 
 TEST_F(SettingsTest, OwnerWithALongerSettingUsesTheDurationOfEachGrant) {
   start_cluster({.copies_per_site = 1, .disk = kCachedDisk});
+  // Otherwise the others would wait for the new duration, which an earlier process may have granted.
+  run_for(10s);
   former_owner = get_owner();
   ASSERT_TRUE(put_text("old"));
   const FaultId former_map = drop_messages(Message::kMapUpdate, list_other_nodes(former_owner));
@@ -108,8 +110,9 @@ TEST_F(SettingsTest, OwnerWithALongerSettingUsesTheDurationOfEachGrant) {
   ASSERT_EQ(get_cluster().get_node(former_owner).get_map().get_settings().values_revision(),
             get_row().values_revision());
   isolate(former_owner);
+  // The others thus never grant the longer duration.
+  ASSERT_TRUE(set_settings({{kLease, "400"}}, list_other_nodes(former_owner)));
   get_network().remove_fault(former_map);
-  // A restart would wait for the new duration. These nodes know which leases they have granted.
   ASSERT_TRUE(wait_until([&] { return get_owner() != former_owner; }));
   expect_no_stale_read();
 }
@@ -209,11 +212,21 @@ TEST_F(SettingsTest, ChangesOfEverySettingEvictNothingUnderLoad) {
                               {kSuspicion, timeout},
                               {kLease, timeout},
                               {"control.admission", interval == std::string("20") ? "off" : "window"}}));
-    run_for(250ms);
+    run_for(1500ms);
     get_network().remove_fault(late_map);
     run_for(9s);
     EXPECT_NEAR(count_heartbeats_per_second(), 1000.0 / std::stoi(interval), 0.3) << interval;
     EXPECT_EQ(list_epochs(), epochs) << interval;
+  }
+}
+
+TEST_F(SettingsTest, LeasesDoNotLapseWhenTheHeartbeatIntervalGrows) {
+  start_cluster({.disk = kCachedDisk});
+  ASSERT_TRUE(put_text("value"));
+  ASSERT_TRUE(set_settings({{kHeartbeat, "1000"}, {kSuspicion, "4000"}, {kLease, "4000"}}));
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_TRUE(get_scenario().get(kKey, 200ms)) << index;
+    run_for(100ms);
   }
 }
 
