@@ -56,10 +56,11 @@ Result<> apply_setting(const ClusterMap& map, const v1::Setting& setting, Settin
   return {};
 }
 
-// The longest round trip at which leases and reachability never lapse. An echo waits for up to one heartbeat
-// interval at the peer, and must last until the next one.
+// The longest round trip at which peers stay reachable and leases never lapse. A grant waits for up to one
+// heartbeat interval at the peer, and must last until the next one.
 Duration get_max_round_trip(const Timing& timing) {
-  return std::min(timing.lease_duration * 9 / 10, timing.suspicion_timeout) - 2 * timing.heartbeat_interval;
+  return std::min(timing.get_max_round_trip(),
+                  timing.lease_duration * 9 / 10 - 2 * timing.heartbeat_interval);
 }
 
 // A cluster that is already too slow for `former_timing` may take a step towards one that fits.
