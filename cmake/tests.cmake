@@ -8,7 +8,7 @@ set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${PROJECT_BINARY_DIR}/
 set(REAL_DISK_PROPERTIES ENVIRONMENT TMPDIR=/tmp)
 
 # CTest starts tests in descending order of COST, which is their approximate duration in seconds, while the sum of their
-# PROCESSORS fits. A lab cluster takes half a core while it is idle, and its timeouts need another core to be free.
+# PROCESSORS fits. An idle lab cluster takes up to one core, and its timeouts need another core to be free.
 set(LAB_TEST_PROPERTIES PROCESSORS 2 COST 30 TIMEOUT 600)
 set(LONG_TEST_COST 100)
 # A test that saturates the CPUs that it gets.
