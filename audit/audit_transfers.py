@@ -155,7 +155,7 @@ def interrupt_backup(lab: Lab, directory: Path, prefix: str) -> None:
     with subprocess.Popen(
         [lab.cli_binary, "backup", "create", directory, prefix, *options], stderr=subprocess.DEVNULL
     ) as process:
-        while process.poll() is None and len(list(directory.glob("chunk-*"))) < 2:
+        while process.poll() is None and not any(directory.glob("base-*/0000-*[0-9]")):
             time.sleep(0.002)
         process.kill()
     run_command(lab.cli_binary, "backup", "verify", directory, expected_code=1)
@@ -191,7 +191,7 @@ def restore_under_faults(lab: Lab) -> None:
         expect_values(lab, prefix, values, f"restore --existing replace during {fault}")
 
     commit_values(lab, changes, deleted_keys)
-    chunk_path = max(directory.glob("chunk-*"))
+    chunk_path = max(directory.glob("base-*/*[0-9]"))
     chunk_path.write_bytes(chunk_path.read_bytes()[:-1] + b"?")
     run_command(lab.cli_binary, "backup", "verify", directory, expected_code=1)
     lab.run_cli_command("backup", "restore", directory, "--existing", "replace", expected_code=1)

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "backup/repository.h"
+#include "backup/maintenance_plan.h"
 #include "client/backup.h"
 
 namespace twinstore {
@@ -10,9 +10,7 @@ struct FollowOptions {
   // In the cluster's status.
   std::string name;
   uint32_t partition_count = 8;
-  Duration base_interval{};
-  // How long a moment stays restorable.
-  Duration retention{};
+  BackupSchedule schedule;
   CallOptions call_options;
 };
 

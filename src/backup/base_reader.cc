@@ -15,9 +15,11 @@ BaseReader::BaseReader(const Repository& repository, const RepositoryBase& base,
     : repository_(repository), base_(base) {
   for (int index = 0; index < base.partitions_size(); ++index) {
     const RepositoryBase::Partition& partition = base.partitions(index);
-    const std::string prefix =
-        partition.has_outcomes() ? get_outcome_prefix(partition.keyspace()) : partition.keyspace() + '/';
-    if (range.intersect(KeyRange::from_prefix(prefix)).is_empty()) continue;
+    const KeyRange keys =
+        partition.has_outcomes()       ? KeyRange::from_prefix(get_outcome_prefix(partition.keyspace()))
+        : partition.keyspace().empty() ? KeyRange{std::string(kFirstRecordKey), std::string(kEndRecordKey)}
+                                       : KeyRange::from_prefix(partition.keyspace() + '/');
+    if (range.intersect(keys).is_empty()) continue;
     passed_cursors_.push_back(
         &cursors_.emplace_back(Cursor{.partition = index, .next_chunk = start_read(index, 0)}));
   }

@@ -22,7 +22,14 @@ class PartitionWriter {
         partition_(base.partitions(partition)),
         client_(client),
         source_(source),
-        stop_(stop) {}
+        stop_(stop) {
+    if (partition_.has_outcomes()) {
+      request_.set_outcome_keyspace(partition_.keyspace());
+    } else {
+      request_ = source_.range;
+    }
+    request_.set_page_token(partition_.page_token());
+  }
 
   // Returns the last chunk without its records. Each chunk is written while the next is scanned.
   Result<wire::BaseChunk> write_chunks() {
@@ -34,7 +41,9 @@ class PartitionWriter {
       progress = chunk ? wait_for_write() : tl::unexpected(chunk.error());
       if (!progress) break;
       write = std::async(std::launch::async, [this, index = chunk_count_++, chunk = std::move(*chunk)] {
-        return repository_.create_chunk(base_, partition_index_, index, chunk).map(source_.on_chunk_written);
+        return repository_.create_chunk(base_, partition_index_, index, chunk).map([&] {
+          source_.on_chunk_written(partition_index_, chunk);
+        });
       });
     }
     return progress.and_then(wait_for_write).map([&] { return summary_; });
@@ -43,6 +52,8 @@ class PartitionWriter {
   [[nodiscard]] uint64_t get_chunk_count() const { return chunk_count_; }
 
  private:
+  [[nodiscard]] bool has_fixed_snapshot() const { return !partition_.page_token().empty(); }
+
   Result<> read_progress() {
     const Result<uint64_t> count = repository_.count_chunks(base_, partition_index_);
     if (!count || *count == 0) return count.map([](uint64_t) {});
@@ -51,6 +62,7 @@ class PartitionWriter {
       if (!last.records().empty()) last_key_ = last.records().rbegin()->key();
       last.clear_records();
       summary_ = last;
+      request_.set_page_token(last.next_page_token());
     });
   }
 
@@ -60,16 +72,19 @@ class PartitionWriter {
     request_.set_limit(kBulkPageRecordCount);
     request_.set_allow_stale_pages(true);
     if (stop_.stop_requested()) return make_error(ErrorCode::kAborted, "the base was stopped");
-    return client_.scan_page(request_, options, [this](const Error&) { return !stop_.stop_requested(); });
+    return client_.scan_page(request_, options, [this](const Error&) {
+      source_.on_busy();
+      return !stop_.stop_requested();
+    });
   }
 
   Result<> open_snapshot() {
     const std::string keyspace_prefix = partition_.keyspace() + '/';
     if (partition_.has_outcomes()) {
-      request_.set_outcome_keyspace(partition_.keyspace());
       if (!last_key_.empty()) request_.set_start_key(unqualify_outcome_key(last_key_));
     } else {
-      request_.set_prefix(source_.prefix.starts_with(keyspace_prefix) ? source_.prefix : keyspace_prefix);
+      const std::string& prefix = source_.range.prefix();
+      request_.set_prefix(prefix.starts_with(keyspace_prefix) ? prefix : keyspace_prefix);
       request_.set_start_key(last_key_);
     }
     request_.set_partition_count(partition_.count());
@@ -98,7 +113,8 @@ class PartitionWriter {
           (request_.page_token().empty() ? open_snapshot() : Result<>()).and_then([&] {
             return scan_page();
           });
-      if (!page && page.error().code == ErrorCode::kAborted && !stop_.stop_requested()) {
+      if (!page && page.error().code == ErrorCode::kAborted && !stop_.stop_requested() &&
+          !has_fixed_snapshot()) {
         request_.clear_page_token();
         continue;
       }
@@ -116,6 +132,8 @@ class PartitionWriter {
       }
     }
     summary_.set_total_record_count(summary_.total_record_count() + chunk.records_size());
+    summary_.set_total_byte_count(summary_.total_byte_count() + byte_count);
+    if (has_fixed_snapshot()) summary_.set_next_page_token(request_.page_token());
     chunk.MergeFrom(summary_);
     return chunk;
   }
@@ -136,19 +154,18 @@ class PartitionWriter {
 
 }  // namespace
 
-Result<RepositoryBase> plan_base(const wire::RepositoryCatalog& catalog, const std::string& feed_token,
-                                 uint32_t partition_count) {
+Result<RepositoryBase> plan_base(const std::string& prefix,
+                                 const std::map<std::string, uint32_t>& volume_counts,
+                                 const std::string& feed_token, uint32_t partition_count) {
   const Result<wire::ChangePosition> position = parse_change_token(feed_token);
   if (!position) return tl::unexpected(position.error());
   RepositoryBase base;
   base.set_is_history_checked(true);
   int64_t total_volume_count = 0;
-  const std::map<std::string, uint32_t> volume_counts(catalog.volume_counts().begin(),
-                                                      catalog.volume_counts().end());
   for (const auto& [keyspace, volume_count] : volume_counts) {
-    if (!KeyRange::from_prefix(catalog.prefix()).overlaps_keyspace(keyspace)) continue;
+    if (!KeyRange::from_prefix(prefix).overlaps_keyspace(keyspace)) continue;
     total_volume_count += volume_count;
-    const uint32_t count = find_key_tag(catalog.prefix()) ? 1 : std::min(partition_count, volume_count);
+    const uint32_t count = find_key_tag(prefix) ? 1 : std::min(partition_count, volume_count);
     for (uint32_t index = 0; index <= count; ++index) {
       RepositoryBase::Partition& partition = *base.add_partitions();
       partition.set_keyspace(keyspace);
@@ -181,6 +198,11 @@ Result<RepositoryBase> write_base(const Repository& repository, RepositoryBase b
   const RepositoryBase plan = base;
   std::atomic<int> next_partition = 0;
   std::mutex mutex;
+  // The first failure of any partition.
+  Result<> status;
+  std::stop_source partitions_stop;
+  const std::stop_token partitions_token = partitions_stop.get_token();
+  const std::stop_callback forward_stop(stop, [&] { partitions_stop.request_stop(); });
   const auto write_partitions = [&]() -> Result<> {
     const auto client = source.create_client();
     if (!client) return tl::unexpected(client.error());
@@ -190,23 +212,32 @@ Result<RepositoryBase> write_base(const Repository& repository, RepositoryBase b
       // Another follower writes chunks until it loses a segment. Each chunk continues the stored one before
       // it.
       do {
-        summary = writer.emplace(repository, plan, index, **client, source, stop).write_chunks();
+        summary = writer.emplace(repository, plan, index, **client, source, partitions_token).write_chunks();
       } while (!summary && summary.error().code == ErrorCode::kAlreadyExists);
       if (!summary) return tl::unexpected(summary.error());
       const std::scoped_lock lock(mutex);
-      base.mutable_partitions(index)->set_chunk_count(writer->get_chunk_count());
+      RepositoryBase::Partition& partition = *base.mutable_partitions(index);
+      partition.set_chunk_count(writer->get_chunk_count());
+      partition.set_record_count(summary->total_record_count());
+      partition.set_byte_count(summary->total_byte_count());
       base.set_version(std::max(base.version(), summary->max_snapshot_version()));
       if (!plan.partitions(index).has_outcomes())
         base.set_record_count(base.record_count() + summary->total_record_count());
     }
     return {};
   };
-  std::vector<std::future<Result<>>> threads(source.thread_count);
-  for (auto& thread : threads) thread = std::async(std::launch::async, write_partitions);
-  Result<> status;
-  for (auto& thread : threads) {
-    if (Result<> written = thread.get(); status) status = std::move(written);
-  }
+  const auto run_thread = [&] {
+    Result<> written = write_partitions();
+    const std::scoped_lock lock(mutex);
+    if (written || !status) return;
+    status = std::move(written);
+    // A failed partition does not renew its snapshot, so the others' progress would soon be useless.
+    if (!plan.partitions().empty() && !plan.partitions(0).page_token().empty())
+      partitions_stop.request_stop();
+  };
+  std::vector<std::future<void>> threads(source.thread_count);
+  for (auto& thread : threads) thread = std::async(std::launch::async, run_thread);
+  for (auto& thread : threads) thread.get();
   return status.map([&] { return base; });
 }
 

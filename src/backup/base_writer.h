@@ -8,18 +8,21 @@
 namespace twinstore {
 
 // The partitions of a new base: up to `partition_count` for each keyspace's records, and one for its
-// outcomes. Fails with kUnavailable if the feed at `feed_token` has a keyspace that `catalog` lacks, because
-// neither the base nor the later changes would hold that keyspace's records.
-Result<RepositoryBase> plan_base(const wire::RepositoryCatalog& catalog, const std::string& feed_token,
-                                 uint32_t partition_count);
+// outcomes. Fails with kUnavailable if the feed at `feed_token` has a keyspace that `volume_counts` lacks,
+// because neither the base nor the later changes would hold that keyspace's records.
+Result<RepositoryBase> plan_base(const std::string& prefix,
+                                 const std::map<std::string, uint32_t>& volume_counts,
+                                 const std::string& feed_token, uint32_t partition_count);
 
 struct BaseSource {
   const ClientFactory& create_client;
   CallOptions options;
-  std::string prefix;
+  // The prefix, and for a snapshot backup the key bounds.
+  v1::ScanRequest range;
   int thread_count = 1;
-  // Is called on any thread.
-  std::function<void()> on_chunk_written;
+  // These are called on any thread. The first gets a partition's index and its latest chunk.
+  std::function<void(int, const wire::BaseChunk&)> on_chunk_written;
+  std::function<void()> on_busy = [] {};
   // Blocks until a stored segment is complete up to the version, or a stop is requested. Is called on any
   // thread.
   std::function<void(Timestamp, const std::stop_token&)> wait_until_saved;
@@ -29,8 +32,9 @@ struct BaseSource {
 Result<Timestamp> read_max_snapshot_version(const Repository& repository, const RepositoryBase& base);
 
 // Writes the chunks that `base` lacks, and returns it as complete. Each partition continues after its last
-// chunk, from a new snapshot, also if another process wrote that chunk meanwhile. Fails with kAborted once
-// `stop` is requested.
+// chunk, also if another process wrote that chunk meanwhile. A partition with a page_token stays in that
+// snapshot, and fails with kAborted if the cluster has lost it; any other opens new snapshots as needed.
+// Fails with kAborted once `stop` is requested.
 Result<RepositoryBase> write_base(const Repository& repository, RepositoryBase base, const BaseSource& source,
                                   const std::stop_token& stop);
 

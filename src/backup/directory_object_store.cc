@@ -3,8 +3,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <cstdio>
-
 #include "backup/object_store.h"
 #include "common/files.h"
 
@@ -81,21 +79,6 @@ class DirectoryObjectStore final : public ObjectStore {
   Result<> create_object(const std::string& name, std::string_view bytes) override {
     return translate_error(
         create_parents(name).and_then([&] { return create_file_atomically(root_ / name, bytes); }));
-  }
-
-  Result<> move_object(const std::string& source_name, const std::string& name,
-                       std::string_view bytes) override {
-    const fs::path source_path = root_ / source_name;
-    const fs::path path = root_ / name;
-    if (renameat2(AT_FDCWD, source_path.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) == 0) {
-      // It fails unless the directory is empty.
-      rmdir(source_path.parent_path().c_str());
-      return translate_error(sync_parent_directory(path));
-    }
-    // NFS lacks RENAME_NOREPLACE, and Linux may refuse a link to another user's file.
-    if (link(source_path.c_str(), path.c_str()) != 0)
-      return ObjectStore::move_object(source_name, name, bytes);
-    return translate_error(sync_parent_directory(path)).and_then([&] { return remove_object(source_name); });
   }
 
   Result<> replace_object(const std::string& name, std::string_view expected_bytes,

@@ -502,13 +502,14 @@ Result<> run_marked_undo(BlockingClient& client, Repository& repository, const U
   description.set_prefix(options.id_prefix);
   description.set_begin_version(std::chrono::system_clock::now().time_since_epoch() / 1us);
   const RestoreMarker marker{.source_version = 0, .begin_micros = description.begin_version()};
-  const Result<> created = repository.create_marker(marker, description);
-  if (!created)
-    options.report_notice(created.error().message + "\nThe undo fails if a follower deletes what it reads.");
+  if (Result<> created =
+          options.omits_marker ? Result<>() : create_required_marker(repository, marker, description);
+      !created)
+    return created;
   JobUndo undo(client, repository, options, handle_key);
   Result<> undone = repository.reload_catalog().and_then([&] { return undo.run(); });
   // A partial undo needs the same objects to continue.
-  if (!created || (!undone && undo.may_have_committed())) return undone;
+  if (options.omits_marker || (!undone && undo.may_have_committed())) return undone;
   if (const Result<> removed = undone || undo.is_job_absent() ? remove_ended_markers(repository, description)
                                                               : repository.remove_marker(marker);
       !removed)

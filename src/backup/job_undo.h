@@ -12,6 +12,7 @@ struct UndoOptions {
   // The job began after this version, so older bases need not be read.
   Timestamp after_version = 0;
   bool is_dry_run = false;
+  bool omits_marker = false;
   std::filesystem::path work_directory;
   CallOptions call_options;
   std::function<void(const std::string&)> report_notice;

@@ -1,6 +1,7 @@
 #include "backup/moment_source.h"
 
 #include "backup/record_history.h"
+#include "client/busy_retry.h"
 #include "common/keys.h"
 #include "common/runtime.h"
 
@@ -14,11 +15,9 @@ Result<Timeline> select_timeline(const Repository& repository, std::optional<Tim
   if (version) return find_timeline(repository, *version);
   return list_timelines(repository).and_then([&](const std::vector<Timeline>& timelines) {
     return check_timeline_end(repository, timelines.back())
-        .and_then([&] {
-          return check_next_segment(repository, timelines.back()).map_error([](Error error) {
-            if (error.code == ErrorCode::kDataLoss) error.message += "; restore it with --at";
-            return error;
-          });
+        .map_error([](Error error) {
+          if (!is_transient(error)) error.message += "; restore that moment or an earlier one with --at";
+          return error;
         })
         .map([&] { return shorten_timeline(repository, timelines.back(), UINT64_MAX); });
   });
@@ -78,9 +77,9 @@ class RepositoryVerifier {
     const auto& bases = repository_.get_catalog().bases();
     const uint64_t first_segment = bases[0].first_segment();
     if (segment_end_ <= first_segment) {
-      const Result<IndexSet> segments = repository_.list_segments(first_segment);
-      if (!segments) return tl::unexpected(segments.error());
-      segment_end_ = segments->get_end();
+      const Result<uint64_t> end = repository_.find_segment_end(repository_.get_catalog());
+      if (!end) return tl::unexpected(end.error());
+      segment_end_ = *end;
     }
     Result<> verified;
     for (const RepositoryBase& base : bases) {
@@ -88,17 +87,14 @@ class RepositoryVerifier {
           !verified_bases_.contains(base.first_segment()))
         verified = verify_base(base);
     }
-    for (uint64_t index = first_segment; verified && index < segment_end_;) {
-      // Only within a timeline must a segment continue the one before it.
-      const auto timeline = std::ranges::find(
-          *timelines, index, [](const Timeline& candidate) { return candidate.base->first_segment(); });
-      const uint64_t end = timeline == timelines->end()
-                               ? index + 1
-                               : std::clamp(timeline->segment_end, index + 1, segment_end_);
-      verified = repository_.read_segments(index, end, [](const wire::ChangeSegment&) { return Result<>(); });
-      index = end;
-    }
-    return verified.map([&] { return chunk_count_ + segment_end_ - first_segment; });
+    uint64_t segment_count = 0;
+    const auto count_segment = [&](const wire::ChangeSegment&) {
+      ++segment_count;
+      return Result<>();
+    };
+    return verified
+        .and_then([&] { return repository_.read_segments(first_segment, segment_end_, count_segment); })
+        .map([&] { return chunk_count_ + segment_count; });
   }
 
  private:

@@ -7,7 +7,7 @@
 
 namespace twinstore {
 
-// The records in `selection` as of `version`, by default the newest restorable one. `repository` must outlive
+// The records in `selection` as of `version`, by default that of the last segment. `repository` must outlive
 // the result.
 Result<RestoreSource> open_moment_source(const Repository& repository, std::optional<Timestamp> version,
                                          const v1::ScanRequest& selection,

@@ -76,6 +76,8 @@ Result<ObjectCipher> ObjectCipher::read_key_file(const std::filesystem::path& pa
   return ObjectCipher(absl::HexStringToBytes(*text));
 }
 
+ObjectCipher ObjectCipher::make_keyless() { return ObjectCipher(std::string(kKeyBytes, '\0')); }
+
 std::string ObjectCipher::encrypt_object(std::string_view identity, std::string_view plaintext) const {
   const std::string header = fmt::format("{}{}\n", kMagic, generate_random_hex(kSaltBytes));
   std::string object = header;

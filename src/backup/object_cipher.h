@@ -13,6 +13,8 @@ class ObjectCipher {
   // Writes a new random key. Fails if `path` exists.
   static Result<> create_key_file(const std::filesystem::path& path);
   static Result<ObjectCipher> read_key_file(const std::filesystem::path& path);
+  // Its key is all zeros, so it detects damage, but hides nothing and does not detect tampering.
+  static ObjectCipher make_keyless();
 
   // The result decrypts only under the same `identity`, so that one object cannot pass for another.
   [[nodiscard]] std::string encrypt_object(std::string_view identity, std::string_view plaintext) const;

@@ -31,19 +31,13 @@ class ObjectStore {
   virtual Result<std::unique_ptr<ObjectStore>> pin_location() = 0;
 
   // The names that start with `prefix` and sort after `start_after`, in any order. They may include names
-  // that are not of objects.
+  // that are not of objects, and a faulty store may omit some.
   virtual Result<std::vector<std::string>> list_names(const std::string& prefix,
                                                       const std::string& start_after) = 0;
   // Fails with kNotFound if there is none.
   virtual Result<std::string> read_object(const std::string& name) = 0;
   // Fails with kAlreadyExists, and changes nothing, if another object has the name.
   virtual Result<> create_object(const std::string& name, std::string_view bytes) = 0;
-  // Like create_object() for the `bytes` that the object `source_name` holds, followed by the removal of that
-  // object. A directory needs neither space for them nor an inode.
-  virtual Result<> move_object(const std::string& source_name, const std::string& name,
-                               std::string_view bytes) {
-    return create_object(name, bytes).and_then([&] { return remove_object(source_name); });
-  }
   // Fails with kAborted, and changes nothing, unless the object holds `expected_bytes`.
   virtual Result<> replace_object(const std::string& name, std::string_view expected_bytes,
                                   std::string_view bytes) = 0;

@@ -80,6 +80,13 @@ class ChangeMerger {
 Result<RecordHistory> RecordHistory::load(const Repository& repository, const Timeline& timeline,
                                           const ChangeFilter& is_needed,
                                           const std::filesystem::path& work_directory) {
+  if (!timeline.base->is_history_checked() && !repository.accepts_unchecked_bases()) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "release 0.2.0 copied the base of {}, which may hold writes that a rollback, `declare-lost` "
+        "or `accept-loss` discarded during the copy; add --accept-unchecked-base to use it",
+        format_moment(timeline.base->version()));
+  }
   Result<std::unique_ptr<ChangeIndex>> changes = ChangeIndex::create(work_directory);
   if (!changes) return tl::unexpected(changes.error());
   const auto add_segment = [&](const wire::ChangeSegment& segment) {

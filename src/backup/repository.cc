@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <google/protobuf/empty.pb.h>
 #include <xxhash.h>
 
 #include <deque>
@@ -41,7 +42,41 @@ std::string get_marker_name(const RestoreMarker& marker) {
   return fmt::format("{}{}-{}", kMarkerPrefix, marker.source_version, marker.begin_micros);
 }
 
+// After a write of `object`, which a faulty store may have acknowledged and dropped.
+Result<> check_stored_object(ObjectStore& store, const std::string& name, std::string_view object) {
+  const Result<std::string> stored = store.read_object(name);
+  if (stored && *stored == object) return {};
+  return make_error(ErrorCode::kUnavailable, "{}{} cannot be read back after its write: {}",
+                    store.get_address(), name, stored ? "it has other contents" : stored.error().message);
+}
+
 }  // namespace
+
+bool is_object_damage(const Error& error) {
+  // kInternal is an I/O error of a file.
+  return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kDataLoss ||
+         error.code == ErrorCode::kInternal;
+}
+
+uint64_t pass_skip(const wire::RepositoryCatalog& catalog, uint64_t index) {
+  for (const wire::SegmentSkip& skip : catalog.skips()) {
+    if (skip.first() <= index && index < skip.end()) return skip.end();
+  }
+  return index;
+}
+
+uint64_t rewind_skip(const wire::RepositoryCatalog& catalog, uint64_t end) {
+  for (const wire::SegmentSkip& skip : catalog.skips()) {
+    if (skip.first() < end && end <= skip.end()) return skip.first();
+  }
+  return end;
+}
+
+uint64_t count_base_chunks(const RepositoryBase& base) {
+  uint64_t chunk_count = 0;
+  for (const RepositoryBase::Partition& partition : base.partitions()) chunk_count += partition.chunk_count();
+  return chunk_count;
+}
 
 uint64_t hash_change_token(const std::string& token) { return XXH64(token.data(), token.size(), 0); }
 
@@ -64,13 +99,26 @@ Result<uint64_t> find_first_index(uint64_t first, uint64_t end,
 }
 
 Result<Repository> Repository::open(const std::string& location, const std::filesystem::path& key_file) {
-  Result<ObjectCipher> cipher = ObjectCipher::read_key_file(key_file);
+  if (key_file.empty() && location.starts_with(kS3Scheme))
+    return make_error(ErrorCode::kInvalidArgument, "{} needs --key-file, as every backup in S3 does",
+                      location);
+  Result<ObjectCipher> cipher =
+      key_file.empty() ? ObjectCipher::make_keyless() : ObjectCipher::read_key_file(key_file);
   if (!cipher) return tl::unexpected(cipher.error());
   Result<std::unique_ptr<ObjectStore>> store = location.starts_with(kS3Scheme)
                                                    ? open_s3_store(location.substr(kS3Scheme.size()))
                                                    : open_directory_store(location);
   if (!store) return tl::unexpected(store.error());
-  Repository repository(location, std::move(*store), std::move(*cipher));
+  return open(location, std::move(*store), std::move(*cipher)).map_error([&](Error error) {
+    if (error.code == ErrorCode::kDataLoss && key_file.empty())
+      error.message += "; an encrypted backup needs --key-file";
+    return error;
+  });
+}
+
+Result<Repository> Repository::open(std::string location, std::unique_ptr<ObjectStore> store,
+                                    ObjectCipher cipher) {
+  Repository repository(std::move(location), std::move(store), std::move(cipher));
   const Result<> loaded = repository.store_->read_object(kCatalogName)
                               .and_then(std::bind_front(&Repository::load_catalog, &repository));
   if (!loaded && loaded.error().code != ErrorCode::kNotFound) return tl::unexpected(loaded.error());
@@ -82,8 +130,10 @@ Result<Repository> Repository::open_existing(const std::string& location,
                                              const std::filesystem::path& key_file) {
   Result<Repository> repository = open(location, key_file);
   if (!repository || !repository->id_.empty()) return repository;
-  return make_error(ErrorCode::kNotFound, "{} holds no continuous backup", location);
+  return make_error(ErrorCode::kNotFound, "{} holds no backup", location);
 }
+
+bool Repository::is_directory() const { return !location_.starts_with(kS3Scheme); }
 
 template <typename Message>
 Result<Message> Repository::decode_message(const std::string& name, std::string_view object) const {
@@ -95,11 +145,22 @@ Result<Message> Repository::decode_message(const std::string& name, std::string_
 
 template <typename Message>
 Result<Message> Repository::read_message(const std::string& name) const {
-  Result<std::string> object = store_->read_object(name);
-  // The whole backup may be missing for a while.
-  if (!object && object.error().code == ErrorCode::kNotFound)
-    object = pin_store().and_then([&](const PinnedStore& pinned) { return pinned.store->read_object(name); });
-  return object.and_then([&](const std::string& bytes) { return decode_message<Message>(name, bytes); });
+  const auto read_from = [&](ObjectStore& store) {
+    return store.read_object(name).and_then(
+        [&](const std::string& object) { return decode_message<Message>(name, object); });
+  };
+  Result<Message> message = read_from(*store_);
+  if (message || !is_object_damage(message.error())) return message;
+  // The reply may have been wrong, or the whole backup may be missing for a while.
+  return pin_store().and_then([&](const PinnedStore& pinned) { return read_from(*pinned.store); });
+}
+
+Result<bool> Repository::has_object(const std::string& name) const {
+  // Any message type parses the unknown fields of another.
+  const auto message = read_message<google::protobuf::Empty>(name);
+  if (message || message.error().code == ErrorCode::kDataLoss) return true;
+  if (message.error().code == ErrorCode::kNotFound) return false;
+  return tl::unexpected(message.error());
 }
 
 Result<Repository::PinnedStore> Repository::pin_store() const {
@@ -110,8 +171,10 @@ Result<Repository::PinnedStore> Repository::pin_store() const {
     return make_error(ErrorCode::kUnavailable,
                       "{} no longer holds a catalog; its file system may be unmounted", location_);
   }
-  if (!object) return tl::unexpected(object.error());
-  const auto catalog = decode_message<wire::RepositoryCatalog>(kCatalogName, *object);
+  auto catalog = object.and_then(
+      [&](const std::string& bytes) { return decode_message<wire::RepositoryCatalog>(kCatalogName, bytes); });
+  // The caller must not take it for damage to its own object.
+  if (!catalog && is_object_damage(catalog.error())) catalog.error().code = ErrorCode::kUnavailable;
   if (!catalog) return tl::unexpected(catalog.error());
   if (catalog->repository_id() == id_) return PinnedStore{std::move(*store), std::move(*object)};
   return make_error(ErrorCode::kFailedPrecondition,
@@ -121,10 +184,14 @@ Result<Repository::PinnedStore> Repository::pin_store() const {
 
 Result<> Repository::create_message(const std::string& name, const google::protobuf::Message& message) const {
   const std::string object = cipher_.encrypt_object(id_ + name, message.SerializeAsString());
+  const auto create_in = [&](ObjectStore& store) {
+    return store.create_object(name, object).and_then([&] {
+      return check_stored_object(store, name, object);
+    });
+  };
   Result<> created =
-      id_.empty() ? store_->create_location().and_then([&] { return store_->create_object(name, object); })
-                  : pin_store().and_then(
-                        [&](const PinnedStore& pinned) { return pinned.store->create_object(name, object); });
+      id_.empty() ? create_in(*store_)
+                  : pin_store().and_then([&](const PinnedStore& pinned) { return create_in(*pinned.store); });
   if (created || created.error().code != ErrorCode::kAlreadyExists) return created;
   return make_error(ErrorCode::kAlreadyExists, "another process is writing to {}: {} exists", location_,
                     name);
@@ -161,6 +228,14 @@ bool Repository::reload_after_expiry() {
 
 Result<> Repository::write_catalog(wire::RepositoryCatalog catalog) {
   if (id_.empty()) {
+    const Result<std::vector<std::string>> segment_names =
+        store_->create_location().and_then([&] { return store_->list_names(kSegmentPrefix, ""); });
+    if (!segment_names) return tl::unexpected(segment_names.error());
+    // Retention would delete them, although their catalog may be recoverable.
+    if (!segment_names->empty()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{} holds a backup's segments, but no catalog; choose another location", location_);
+    }
     catalog.set_repository_id(generate_random_hex(16));
     return create_message(kCatalogName, catalog).and_then([&] {
       id_ = catalog.repository_id();
@@ -169,26 +244,37 @@ Result<> Repository::write_catalog(wire::RepositoryCatalog catalog) {
   }
   std::string object = cipher_.encrypt_object(kCatalogName, catalog.SerializeAsString());
   Result<> replaced = pin_store().and_then([&](const PinnedStore& pinned) {
-    return pinned.store->replace_object(kCatalogName, catalog_object_, object);
+    return pinned.store->replace_object(kCatalogName, catalog_object_, object).and_then([&] {
+      return check_stored_object(*pinned.store, kCatalogName, object);
+    });
   });
   if (replaced) return load_catalog(std::move(object));
-  if (replaced.error().code == ErrorCode::kAborted) replaced.error().code = ErrorCode::kUnavailable;
+  if (replaced.error().code == ErrorCode::kAborted || replaced.error().code == ErrorCode::kNotFound)
+    replaced.error().code = ErrorCode::kUnavailable;
   return replaced;
 }
 
-Result<IndexSet> Repository::list_indexes(const std::string& prefix, uint64_t first,
-                                          const std::function<std::string(uint64_t)>& get_name) const {
-  const Result<std::vector<std::string>> names = pin_store().and_then([&](const PinnedStore& pinned) {
-    return pinned.store->list_names(prefix, first == 0 ? "" : get_name(first - 1));
-  });
+Result<std::vector<std::string>> Repository::list_names(const std::string& prefix,
+                                                        const std::string& start_after) const {
+  Result<std::vector<std::string>> names = pin_store().and_then(
+      [&](const PinnedStore& pinned) { return pinned.store->list_names(prefix, start_after); });
+  if (names) std::ranges::sort(*names);
+  return names;
+}
+
+Result<uint64_t> Repository::find_sequence_end(const std::string& prefix, uint64_t end,
+                                               const std::function<std::string(uint64_t)>& get_name) const {
+  const Result<std::vector<std::string>> names = list_names(prefix, end == 0 ? "" : get_name(end - 1));
   if (!names) return tl::unexpected(names.error());
-  std::vector<uint64_t> indexes;
   for (const std::string& name : *names) {
     const std::string digits = name.substr(name.find_last_of("/-") + 1);
     if (uint64_t index = 0; absl::SimpleAtoi(digits, &index) && name == get_name(index))
-      indexes.push_back(index);
+      end = std::max(end, index + 1);
   }
-  return IndexSet(first, std::move(indexes));
+  for (;; ++end) {
+    const Result<bool> exists = has_object(get_name(end));
+    if (!exists.value_or(false)) return exists.map([&](bool) { return end; });
+  }
 }
 
 Result<wire::ChangeSegment> Repository::read_segment(uint64_t index) const {
@@ -204,63 +290,52 @@ Result<> Repository::remove_segment(uint64_t index) const {
       [&](const PinnedStore& pinned) { return pinned.store->remove_object(get_segment_name(index)); });
 }
 
-template <typename Message>
-Result<std::string> Repository::quarantine_message(const std::string& name, const std::string& label) const {
-  const Result<PinnedStore> pinned = pin_store();
-  if (!pinned) return tl::unexpected(pinned.error());
-  const Result<std::string> object = pinned->store->read_object(name);
-  if (!object) return tl::unexpected(object.error());
-  if (decode_message<Message>(name, *object))
-    return make_error(ErrorCode::kUnavailable, "{}/{} has changed since it was read", location_, name);
-  std::string new_name = fmt::format("damaged-{}-{:016x}", label, XXH64(object->data(), object->size(), 0));
-  // An interrupted call, or equal damage at an earlier time, may have left a copy.
-  const Result<std::string> copy = pinned->store->read_object(new_name);
-  const bool has_copy = copy && *copy == *object;
-  if (copy && !has_copy) new_name += '-' + generate_random_hex(4);
-  const Result<> moved =
-      has_copy ? pinned->store->remove_object(name) : pinned->store->move_object(name, new_name, *object);
-  return moved.map([&] { return std::string(new_name); });
+Result<uint64_t> Repository::find_segment_end(const wire::RepositoryCatalog& catalog) const {
+  const uint64_t base_start = catalog.bases().empty() ? 0 : catalog.bases().rbegin()->first_segment();
+  return find_sequence_end(kSegmentPrefix,
+                           std::max({catalog.segment_end(), catalog.first_segment(), base_start}),
+                           get_segment_name);
 }
 
-Result<std::string> Repository::quarantine_segment(uint64_t index) const {
-  return quarantine_message<wire::ChangeSegment>(get_segment_name(index), fmt::format("{:010}", index));
-}
-
-Result<std::string> Repository::quarantine_chunk(const RepositoryBase& base, int partition,
-                                                 uint64_t index) const {
-  return quarantine_message<wire::BaseChunk>(
-      get_chunk_name(base, partition, index),
-      fmt::format("base-{:010}-{:04}-{:08}", base.first_segment(), partition, index));
-}
-
-Result<IndexSet> Repository::list_segments(uint64_t first) const {
-  return list_indexes(kSegmentPrefix, first, get_segment_name);
+Result<uint64_t> Repository::find_missing_segment(const wire::RepositoryCatalog& catalog, uint64_t first,
+                                                  uint64_t end) const {
+  const Result<std::vector<std::string>> names =
+      list_names(kSegmentPrefix, first == 0 ? "" : get_segment_name(first - 1));
+  if (!names) return tl::unexpected(names.error());
+  for (uint64_t index = pass_skip(catalog, first); index < end; index = pass_skip(catalog, index + 1)) {
+    const std::string name = get_segment_name(index);
+    const Result<bool> exists = std::ranges::binary_search(*names, name) ? true : has_object(name);
+    if (!exists.value_or(false)) return exists.map([&](bool) { return index; });
+  }
+  return end;
 }
 
 Result<> Repository::check_segments() const {
-  if (catalog_.bases().empty()) return {};
-  const uint64_t first = catalog_.bases(0).first_segment();
-  return list_segments(first).and_then([&](const IndexSet& segments) -> Result<> {
-    const uint64_t missing_index = segments.find_missing_index(first);
-    if (missing_index >= std::max(segments.get_end(), catalog_.bases().rbegin()->first_segment())) return {};
-    return make_error(ErrorCode::kDataLoss,
-                      "{}/{} is missing, so no moment from there to the next base is restorable", location_,
-                      get_segment_name(missing_index));
+  if (catalog_.bases().empty() || catalog_.has_snapshot()) return {};
+  return find_segment_end(catalog_).and_then([&](uint64_t end) {
+    return find_missing_segment(catalog_, catalog_.bases(0).first_segment(), end)
+        .and_then([&](uint64_t missing_index) -> Result<> {
+          if (missing_index == end) return {};
+          return make_error(ErrorCode::kDataLoss,
+                            "{}/{} is missing, so no moment from there to the next base is restorable",
+                            location_, get_segment_name(missing_index));
+        });
   });
 }
 
 Result<> Repository::read_segments(
     uint64_t first, uint64_t end, const std::function<Result<>(wire::ChangeSegment&)>& handle_segment) const {
-  std::deque<std::future<Result<wire::ChangeSegment>>> reads;
+  std::deque<std::pair<uint64_t, std::future<Result<wire::ChangeSegment>>>> reads;
   std::optional<uint64_t> token_hash;
-  for (; first < end || !reads.empty(); reads.pop_front()) {
-    for (; first < end && reads.size() < kReadAheadSegmentCount; ++first)
-      reads.push_back(std::async(std::launch::async, &Repository::read_segment, this, first));
-    Result<wire::ChangeSegment> segment = reads.front().get();
+  for (uint64_t next = pass_skip(catalog_, first); next < end || !reads.empty(); reads.pop_front()) {
+    for (; next < end && reads.size() < kReadAheadSegmentCount; next = pass_skip(catalog_, next + 1))
+      reads.emplace_back(next, std::async(std::launch::async, &Repository::read_segment, this, next));
+    const uint64_t index = reads.front().first;
+    Result<wire::ChangeSegment> segment = reads.front().second.get();
     if (!segment) return tl::unexpected(segment.error());
-    if (token_hash && *token_hash != segment->first_token_hash()) {
+    if (token_hash && *token_hash != segment->first_token_hash() && segment->feed_segment() != index) {
       return make_error(ErrorCode::kDataLoss, "{}/{} does not continue the segment before it", location_,
-                        get_segment_name(first - reads.size()));
+                        get_segment_name(index));
     }
     token_hash = hash_change_token(segment->next_token());
     if (Result<> handled = handle_segment(*segment); !handled) return handled;
@@ -284,35 +359,30 @@ Result<> Repository::remove_chunk(const RepositoryBase& base, int partition, uin
   });
 }
 
-Result<IndexSet> Repository::list_chunks(const RepositoryBase& base, int partition) const {
-  return list_indexes(get_chunk_prefix(base, partition), 0,
-                      [&](uint64_t index) { return get_chunk_name(base, partition, index); });
-}
-
 Result<std::vector<std::string>> Repository::list_base_names(const RepositoryBase& base) const {
-  return pin_store().and_then(
-      [&](const PinnedStore& pinned) { return pinned.store->list_names(get_base_prefix(base), ""); });
+  return list_names(get_base_prefix(base));
 }
 
 Result<bool> Repository::has_all_chunks(const RepositoryBase& base) const {
-  return list_base_names(base).map([&](std::vector<std::string> names) {
-    std::ranges::sort(names);
-    for (int partition = 0; partition < base.partitions_size(); ++partition) {
-      for (uint64_t index = 0; index < base.partitions(partition).chunk_count(); ++index) {
-        if (!std::ranges::binary_search(names, get_chunk_name(base, partition, index))) return false;
-      }
+  const Result<std::vector<std::string>> names = list_base_names(base);
+  if (!names) return tl::unexpected(names.error());
+  for (int partition = 0; partition < base.partitions_size(); ++partition) {
+    for (uint64_t index = 0; index < base.partitions(partition).chunk_count(); ++index) {
+      const std::string name = get_chunk_name(base, partition, index);
+      Result<bool> exists = std::ranges::binary_search(*names, name) ? true : has_object(name);
+      if (!exists.value_or(false)) return exists;
     }
-    return true;
-  });
+  }
+  return true;
 }
 
 Result<uint64_t> Repository::count_chunks(const RepositoryBase& base, int partition) const {
-  return list_chunks(base, partition).map(&IndexSet::get_end);
+  return find_sequence_end(get_chunk_prefix(base, partition), base.partitions(partition).chunk_count(),
+                           [&](uint64_t index) { return get_chunk_name(base, partition, index); });
 }
 
 Result<std::vector<RestoreMarker>> Repository::list_markers() const {
-  const Result<std::vector<std::string>> names = pin_store().and_then(
-      [](const PinnedStore& pinned) { return pinned.store->list_names(kMarkerPrefix, ""); });
+  const Result<std::vector<std::string>> names = list_names(kMarkerPrefix);
   if (!names) return tl::unexpected(names.error());
   std::vector<RestoreMarker> markers;
   for (const std::string& name : *names) {

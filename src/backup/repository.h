@@ -2,7 +2,6 @@
 
 #include <functional>
 
-#include "backup/index_set.h"
 #include "backup/object_cipher.h"
 #include "backup/object_store.h"
 #include "common/ids.h"
@@ -16,26 +15,40 @@ using RepositoryBase = wire::RepositoryCatalog::Base;
 // An object ends with the first page that reaches this size.
 inline constexpr size_t kTargetObjectBytes = size_t{16} << 20;
 
-// A restore into another cluster, which the follower's cluster does not list.
+// Tells the follower that a restore or an undo needs a moment.
 struct RestoreMarker {
   Timestamp source_version = 0;
   // On the clock of the machine that runs the restore.
   Timestamp begin_micros = 0;
+
+  bool operator==(const RestoreMarker&) const = default;
 };
 
-// The objects of one continuous backup (docs/continuous-backup.md). The const methods are thread-safe.
+// The objects of one backup (docs/backup.md). The const methods are thread-safe,
+// except that read_segments() and check_segments() use get_catalog().
+//
+// The store is not trusted. An object counts as written once it has been read back, and as missing once two
+// reads have not found it; a listing only saves reads of the objects that it has. No object but the catalog
+// is ever replaced.
 //
 // Every write first checks that the location still holds this backup. It fails with kUnavailable while the
 // location holds none, and with kFailedPrecondition if it holds another.
 class Repository {
  public:
-  // `location` is a directory or an s3:// URL. If it has no catalog, the catalog's id is empty.
+  // `location` is a directory or an s3:// URL. If it has no catalog, the catalog's id is empty. Without a
+  // `key_file`, the objects are not secret.
   static Result<Repository> open(const std::string& location, const std::filesystem::path& key_file);
+  static Result<Repository> open(std::string location, std::unique_ptr<ObjectStore> store,
+                                 ObjectCipher cipher);
   // Fails if there is no catalog.
   static Result<Repository> open_existing(const std::string& location, const std::filesystem::path& key_file);
 
   [[nodiscard]] const std::string& get_location() const { return location_; }
+  [[nodiscard]] bool is_directory() const;
   [[nodiscard]] const wire::RepositoryCatalog& get_catalog() const { return catalog_; }
+  // Permits reads of the records in a base without is_history_checked.
+  void accept_unchecked_bases() { accepts_unchecked_bases_ = true; }
+  [[nodiscard]] bool accepts_unchecked_bases() const { return accepts_unchecked_bases_; }
   // Identifies the repository in the cluster's status. A copy has another id. It is empty if there is no
   // catalog, and otherwise needs an earlier reload_catalog().
   [[nodiscard]] std::string make_status_id() const;
@@ -53,14 +66,15 @@ class Repository {
   [[nodiscard]] Result<wire::ChangeSegment> read_segment(uint64_t index) const;
   [[nodiscard]] Result<> create_segment(uint64_t index, const wire::ChangeSegment& segment) const;
   [[nodiscard]] Result<> remove_segment(uint64_t index) const;
-  // Moves the segment to a name that nothing reads, and returns that name. Fails unless it is damaged, and
-  // for all but one of concurrent callers.
-  [[nodiscard]] Result<std::string> quarantine_segment(uint64_t index) const;
-  // The stored segments from the index `first` on.
-  [[nodiscard]] Result<IndexSet> list_segments(uint64_t first) const;
-  // Fails with kDataLoss if a segment between the oldest base and the last segment or base is missing.
+  // The index after the last segment that `catalog` requires or the store has.
+  [[nodiscard]] Result<uint64_t> find_segment_end(const wire::RepositoryCatalog& catalog) const;
+  // The first index in [first, end) that is missing and not skipped, or `end`.
+  [[nodiscard]] Result<uint64_t> find_missing_segment(const wire::RepositoryCatalog& catalog, uint64_t first,
+                                                      uint64_t end) const;
+  // Fails with kDataLoss if a segment since the oldest base is missing.
   [[nodiscard]] Result<> check_segments() const;
-  // Reads [first, end) of one feed in order, with read-ahead. Fails unless each continues the one before.
+  // Reads those of [first, end) that are not skipped, in order and with read-ahead. Fails unless each
+  // continues the one before, or begins a feed.
   Result<> read_segments(uint64_t first, uint64_t end,
                          const std::function<Result<>(wire::ChangeSegment&)>& handle_segment) const;
 
@@ -69,10 +83,6 @@ class Repository {
   [[nodiscard]] Result<> create_chunk(const RepositoryBase& base, int partition, uint64_t index,
                                       const wire::BaseChunk& chunk) const;
   [[nodiscard]] Result<> remove_chunk(const RepositoryBase& base, int partition, uint64_t index) const;
-  // Moves the chunk to a name that nothing reads, and returns that name. Fails unless it is damaged.
-  [[nodiscard]] Result<std::string> quarantine_chunk(const RepositoryBase& base, int partition,
-                                                     uint64_t index) const;
-  [[nodiscard]] Result<IndexSet> list_chunks(const RepositoryBase& base, int partition) const;
   // Whether no chunk of the complete `base` is missing.
   [[nodiscard]] Result<bool> has_all_chunks(const RepositoryBase& base) const;
   // The names that are stored under the name of `base`, which only depends on its first_segment.
@@ -100,15 +110,17 @@ class Repository {
   Result<Message> decode_message(const std::string& name, std::string_view object) const;
   template <typename Message>
   Result<Message> read_message(const std::string& name) const;
-  template <typename Message>
-  Result<std::string> quarantine_message(const std::string& name, const std::string& label) const;
+  [[nodiscard]] Result<bool> has_object(const std::string& name) const;
   [[nodiscard]] Result<PinnedStore> pin_store() const;
   Result<> load_catalog(std::string object);
   [[nodiscard]] Result<> create_message(const std::string& name,
                                         const google::protobuf::Message& message) const;
-  // Every result of `get_name` starts with `prefix`.
-  [[nodiscard]] Result<IndexSet> list_indexes(const std::string& prefix, uint64_t first,
-                                              const std::function<std::string(uint64_t)>& get_name) const;
+  // The result is sorted.
+  [[nodiscard]] Result<std::vector<std::string>> list_names(const std::string& prefix,
+                                                            const std::string& start_after = "") const;
+  // The index after the last object of a sequence, and at least `end`. Every name starts with `prefix`.
+  [[nodiscard]] Result<uint64_t> find_sequence_end(
+      const std::string& prefix, uint64_t end, const std::function<std::string(uint64_t)>& get_name) const;
 
   std::string location_;
   std::unique_ptr<ObjectStore> store_;
@@ -120,7 +132,16 @@ class Repository {
   wire::RepositoryCatalog catalog_;
   // `catalog_` as it is stored.
   std::string catalog_object_;
+  bool accepts_unchecked_bases_ = false;
 };
+
+// Whether a read failed because of its object, and not because of the whole store.
+bool is_object_damage(const Error& error);
+// `index`, or the end of the skip that contains it.
+uint64_t pass_skip(const wire::RepositoryCatalog& catalog, uint64_t index);
+// The index after the last segment before `end` that is not skipped.
+uint64_t rewind_skip(const wire::RepositoryCatalog& catalog, uint64_t end);
+uint64_t count_base_chunks(const RepositoryBase& base);
 
 uint64_t hash_change_token(const std::string& token);
 Result<wire::ChangePosition> parse_change_token(const std::string& token);

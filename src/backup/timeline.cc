@@ -9,41 +9,36 @@
 namespace twinstore {
 namespace {
 
-Result<Timeline> make_timeline(const Repository& repository, const RepositoryBase& base,
-                               uint64_t segment_end) {
-  return repository.read_segment(segment_end - 1).map([&](const wire::ChangeSegment& last) {
-    return Timeline{&base,
-                    segment_end,
-                    last.complete_version(),
-                    last.next_token(),
-                    last.restores(),
-                    last.creation_micros(),
-                    {}};
-  });
+// Fails unless the segment before `segment_end` is of the feed of `base`, and complete up to `min_version`. A
+// search may have passed it because of one wrong reply.
+Result<Timeline> make_timeline(const Repository& repository, const RepositoryBase& base, uint64_t segment_end,
+                               Timestamp min_version) {
+  segment_end = rewind_skip(repository.get_catalog(), segment_end);
+  const Result<wire::ChangeSegment> last = repository.read_segment(segment_end - 1);
+  if (!last) return tl::unexpected(last.error());
+  if (last->feed_segment() != base.feed_segment() || last->complete_version() < min_version) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the reads of the segments around {} of {} contradict each other", segment_end - 1,
+                      repository.get_location());
+  }
+  return Timeline{.base = &base,
+                  .segment_end = segment_end,
+                  .last_version = last->complete_version(),
+                  .next_token = last->next_token(),
+                  .restores = last->restores(),
+                  .creation_micros = last->creation_micros()};
 }
 
 // The lowest index in [first, end) from which every undamaged segment satisfies `is_reached`, or `end`.
 Result<uint64_t> find_first_segment(const Repository& repository, uint64_t first, uint64_t end,
                                     const std::function<bool(const wire::ChangeSegment&)>& is_reached) {
   return find_first_index(first, end, [&](uint64_t index) -> Result<bool> {
-    for (; index < end; ++index) {
+    for (; (index = pass_skip(repository.get_catalog(), index)) < end; ++index) {
       const Result<wire::ChangeSegment> segment = repository.read_segment(index);
       if (segment || segment.error().code != ErrorCode::kDataLoss) return segment.map(is_reached);
     }
     return true;
   });
-}
-
-// The index of the first undamaged segment in [first, end) that satisfies `is_reached`, or `end`. Unlike
-// find_first_segment(), it reads every segment before that one, and none after it.
-Result<uint64_t> scan_segments(const Repository& repository, uint64_t first, uint64_t end,
-                               const std::function<bool(const wire::ChangeSegment&)>& is_reached) {
-  for (uint64_t index = first; index < end; ++index) {
-    const Result<wire::ChangeSegment> segment = repository.read_segment(index);
-    if (!segment && segment.error().code != ErrorCode::kDataLoss) return tl::unexpected(segment.error());
-    if (segment && is_reached(*segment)) return index;
-  }
-  return end;
 }
 
 Result<std::set<const RepositoryBase*>> find_damaged_bases(const Repository& repository) {
@@ -63,45 +58,67 @@ bool contains_base(const Timeline& timeline, const RepositoryBase& base) {
          base.first_segment() < timeline.segment_end;
 }
 
-}  // namespace
-
-Result<std::vector<Timeline>> list_timelines(const Repository& repository) {
-  const Result<IndexSet> segments = repository.list_segments(repository.get_catalog().first_segment());
-  if (!segments) return tl::unexpected(segments.error());
+// No timeline contains one of `excluded_segments`.
+Result<std::vector<Timeline>> search_timelines(const Repository& repository,
+                                               const std::set<uint64_t>& excluded_segments) {
+  const wire::RepositoryCatalog& catalog = repository.get_catalog();
+  if (catalog.has_snapshot()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} holds the single snapshot of `backup create`; expected a continuous backup",
+                      repository.get_location());
+  }
+  const Result<uint64_t> segment_end = repository.find_segment_end(catalog);
+  if (!segment_end) return tl::unexpected(segment_end.error());
   const Result<std::set<const RepositoryBase*>> damaged_bases = find_damaged_bases(repository);
   if (!damaged_bases) return tl::unexpected(damaged_bases.error());
   std::vector<Timeline> timelines;
-  for (const RepositoryBase& base : repository.get_catalog().bases()) {
-    if (base.version() == 0 || (!timelines.empty() && base.first_segment() <= timelines.back().segment_end))
-      continue;
-    const uint64_t end = segments->find_missing_index(base.first_segment());
-    if (end == base.first_segment()) continue;
-    const Result<uint64_t> feed_end = find_first_segment(
-        repository, base.first_segment(), end,
-        [&](const wire::ChangeSegment& segment) { return segment.feed_segment() != base.feed_segment(); });
-    if (!feed_end) return tl::unexpected(feed_end.error());
-    Result<Timeline> timeline = make_timeline(repository, base, *feed_end);
-    // Without a segment of its own, `base` depends on the one before its first.
-    if (!timeline && *feed_end == base.first_segment() &&
-        (timeline.error().code == ErrorCode::kDataLoss || timeline.error().code == ErrorCode::kNotFound))
-      continue;
+  for (const RepositoryBase& base : catalog.bases()) {
+    const uint64_t first = pass_skip(catalog, base.first_segment());
+    if (base.version() == 0 || (!timelines.empty() && first < timelines.back().segment_end)) continue;
+    const auto excluded = excluded_segments.lower_bound(first);
+    const auto is_later_feed = [&](const wire::ChangeSegment& segment) {
+      return segment.feed_segment() != base.feed_segment();
+    };
+    const Result<uint64_t> end =
+        repository
+            .find_missing_segment(catalog, first,
+                                  excluded == excluded_segments.end() ? *segment_end : *excluded)
+            .and_then(
+                [&](uint64_t gap) { return find_first_segment(repository, first, gap, is_later_feed); });
+    if (!end) return tl::unexpected(end.error());
+    if (*end <= first) continue;
+    Result<Timeline> timeline = make_timeline(repository, base, *end, 0);
     if (!timeline) return tl::unexpected(timeline.error());
+    timeline->is_current = timeline->segment_end == *segment_end;
     timeline->damaged_bases = *damaged_bases;
     if (timeline->last_version >= base.version()) timelines.push_back(std::move(*timeline));
   }
   if (!timelines.empty()) return timelines;
   return make_error(ErrorCode::kFailedPrecondition,
-                    "{} has no restorable moment yet; `twinstore backup follow` must finish its first base",
+                    "{} has no restorable moment yet; `twinstore backup follow` must finish a base",
                     repository.get_location());
 }
 
+}  // namespace
+
+Result<std::vector<Timeline>> list_timelines(const Repository& repository) {
+  // The recorded damage may have been repaired, so a restore tries those objects too.
+  return search_timelines(repository, {});
+}
+
 Result<std::vector<Timeline>> list_intact_timelines(const Repository& repository) {
-  Result<std::vector<Timeline>> timelines = list_timelines(repository);
+  const wire::RepositoryCatalog& catalog = repository.get_catalog();
+  std::set<uint64_t> excluded_segments;
+  for (const auto& damage : catalog.damaged_segments()) excluded_segments.insert(damage.index());
+  // The follower may not have read back the later segments. Earlier releases stored no segment_end.
+  if (catalog.segment_end() != 0) excluded_segments.insert(catalog.segment_end());
+  Result<std::vector<Timeline>> timelines = search_timelines(repository, excluded_segments);
   if (!timelines) return timelines;
-  const auto& bases = repository.get_catalog().bases();
+  const auto& bases = catalog.bases();
   for (Timeline& timeline : *timelines) {
     const auto intact_base = std::ranges::find_if(bases, [&](const RepositoryBase& base) {
-      return contains_base(timeline, base) && !timeline.damaged_bases.contains(&base);
+      return contains_base(timeline, base) && !timeline.damaged_bases.contains(&base) &&
+             !base.has_damaged_chunk();
     });
     timeline.base = intact_base == bases.end() ? nullptr : &*intact_base;
   }
@@ -114,43 +131,20 @@ Result<std::vector<Timeline>> list_intact_timelines(const Repository& repository
 }
 
 Result<> check_timeline_end(const Repository& repository, const Timeline& timeline) {
-  const Result<IndexSet> segments = repository.list_segments(timeline.segment_end);
-  if (!segments) return tl::unexpected(segments.error());
-  for (uint64_t index = timeline.segment_end; index < segments->get_end(); ++index) {
-    const Result<wire::ChangeSegment> segment = repository.read_segment(index);
-    if (segment || segment.error().code == ErrorCode::kNotFound) continue;
-    return make_error(segment.error().code, "{}; the last moment before that segment is {}",
-                      segment.error().message, format_moment(timeline.last_version));
-  }
-  return {};
-}
-
-Result<> check_next_segment(const Repository& repository, const Timeline& timeline) {
-  return repository.list_segments(timeline.segment_end).and_then([&](const IndexSet& segments) -> Result<> {
-    const uint64_t missing_index = segments.find_missing_index(timeline.segment_end);
-    if (segments.get_end() <= missing_index) return {};
-    return make_error(
-        ErrorCode::kDataLoss,
-        "segment {} of {} is missing, so the later changes are not usable; the last moment before "
-        "that segment is {}",
-        missing_index, repository.get_location(), format_moment(timeline.last_version));
-  });
+  if (timeline.is_current) return {};
+  const Result<wire::ChangeSegment> next =
+      repository.read_segment(pass_skip(repository.get_catalog(), timeline.segment_end));
+  if (!next && !is_object_damage(next.error())) return tl::unexpected(next.error());
+  return make_error(next ? ErrorCode::kFailedPrecondition : ErrorCode::kDataLoss,
+                    "the changes after {} are not usable, and no later base is complete: {}",
+                    format_moment(timeline.last_version),
+                    next ? "the change feed was interrupted" : next.error().message);
 }
 
 Result<> check_history_gaps(const Repository& repository, const std::vector<Timeline>& timelines,
                             Timestamp after_version) {
   const Timeline& last = timelines.back();
-  if (Result<> checked = check_next_segment(repository, last); !checked) return checked;
-  // A follower may have continued the same feed since list_timelines().
-  const Result<wire::ChangeSegment> next = repository.read_segment(last.segment_end);
-  if (!next && next.error().code != ErrorCode::kNotFound) return tl::unexpected(next.error());
-  if (next && next->feed_segment() != last.base->feed_segment()) {
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "the history lacks the changes after {}, because the change feed expired and no later base "
-        "is complete",
-        format_moment(last.last_version));
-  }
+  if (Result<> checked = check_timeline_end(repository, last); !checked) return checked;
   const RepositoryBase& base = *last.base;
   if (after_version >= base.version()) return {};
   if (timelines.size() > 1) {
@@ -159,10 +153,11 @@ Result<> check_history_gaps(const Repository& repository, const std::vector<Time
         "the history lacks the changes from {0} to {1}; add --after {1} for only the later ones",
         format_moment(timelines[timelines.size() - 2].last_version), format_moment(base.version()));
   }
-  const uint64_t first_segment = repository.get_catalog().bases(0).first_segment();
-  return repository.list_segments(first_segment).and_then([&](const IndexSet& segments) -> Result<> {
-    const uint64_t missing_index = segments.find_missing_index(first_segment);
-    if (missing_index >= base.first_segment()) return {};
+  const wire::RepositoryCatalog& catalog = repository.get_catalog();
+  const Result<uint64_t> missing =
+      repository.find_missing_segment(catalog, catalog.bases(0).first_segment(), base.first_segment());
+  return missing.and_then([&](uint64_t missing_index) -> Result<> {
+    if (missing_index == base.first_segment()) return {};
     return make_error(
         ErrorCode::kNotFound,
         "segment {0} of {1} is missing, so the history lacks the changes before {2}; add --after {2} "
@@ -188,8 +183,7 @@ Result<Timeline> extend_timeline(const Repository& repository, Timeline timeline
     for (const RepositoryBase& base : repository.get_catalog().bases()) {
       if (base.first_segment() < later.first_segment() && base.version() <= timeline.last_version &&
           timeline.segment_end <= longest.segment_end && contains_base(longest, base) &&
-          !longest.damaged_bases.contains(&base) &&
-          (base.is_history_checked() || !later.is_history_checked()))
+          !longest.damaged_bases.contains(&base))
         timeline.base = &base;
     }
   }
@@ -206,25 +200,6 @@ Result<> load_earlier_base(const Repository& repository, const Timeline& timelin
   return make_error(read_error.code, "{}; {}", read_error.message, loaded.error().message);
 }
 
-Result<std::optional<uint64_t>> find_base_segment_end(const Repository& repository,
-                                                      const RepositoryBase& base) {
-  const Result<IndexSet> segments = repository.list_segments(base.first_segment());
-  if (!segments) return tl::unexpected(segments.error());
-  const uint64_t end = segments->find_missing_index(base.first_segment());
-  const auto is_reached = [&](const wire::ChangeSegment& segment) {
-    return segment.feed_segment() != base.feed_segment() || segment.complete_version() >= base.version();
-  };
-  Result<uint64_t> last = find_first_segment(repository, base.first_segment(), end, is_reached);
-  // The binary search also reads segments that `base` does not need.
-  if (!last) last = scan_segments(repository, base.first_segment(), end, is_reached);
-  if (!last) return tl::unexpected(last.error());
-  if (*last == end) return std::nullopt;
-  const Result<wire::ChangeSegment> segment = repository.read_segment(*last);
-  if (!segment && segment.error().code != ErrorCode::kDataLoss) return tl::unexpected(segment.error());
-  if (segment && segment->feed_segment() != base.feed_segment()) return std::nullopt;
-  return *last + 1;
-}
-
 Result<Timeline> find_timeline(const Repository& repository, Timestamp version) {
   const Result<std::vector<Timeline>> timelines = list_timelines(repository);
   if (!timelines) return tl::unexpected(timelines.error());
@@ -239,7 +214,9 @@ Result<Timeline> find_timeline(const Repository& repository, Timestamp version) 
     };
     Result<Timeline> timeline =
         find_first_segment(repository, base.first_segment(), longest.segment_end, is_complete)
-            .and_then([&](uint64_t last) { return make_timeline(repository, base, last + 1); });
+            .and_then([&](uint64_t last) {
+              return make_timeline(repository, base, pass_skip(repository.get_catalog(), last) + 1, version);
+            });
     if (timeline) timeline->last_version = version;
     return timeline;
   }

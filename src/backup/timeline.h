@@ -17,6 +17,8 @@ struct Timeline {
   uint64_t segment_end = 0;
   // Each version from the base's through this one can be restored.
   Timestamp last_version = 0;
+  // The repository had no later segment when the timeline was listed.
+  bool is_current = false;
   // Of the last segment.
   std::string next_token;
   google::protobuf::RepeatedPtrField<v1::Restore> restores;
@@ -29,24 +31,17 @@ struct Timeline {
 // It reads few segments, so a timeline may contain damaged ones, but it ends with an undamaged one.
 Result<std::vector<Timeline>> list_timelines(const Repository& repository);
 
-// Fails if any segment after `timeline` is damaged, because that may hide later moments.
+// Fails unless `timeline` is current, and names the cause.
 Result<> check_timeline_end(const Repository& repository, const Timeline& timeline);
-
-// Fails if a segment after `timeline` is missing, so that it lacks the newest saved changes.
-Result<> check_next_segment(const Repository& repository, const Timeline& timeline);
 
 // Fails unless `timelines`, a result of list_timelines(), have every change from `after_version` up to the
 // last segment. The code is kNotFound if retention may have deleted the missing segment.
 Result<> check_history_gaps(const Repository& repository, const std::vector<Timeline>& timelines,
                             Timestamp after_version);
 
-// list_timelines(), but each from its first base that has all its chunks. Fails if there is none.
+// list_timelines() without the damage that the catalog records, and each from its first base that has all its
+// chunks. Fails if there is none.
 Result<std::vector<Timeline>> list_intact_timelines(const Repository& repository);
-
-// The index after the segments that the first moment of the complete `base` needs, or nullopt if one is
-// missing or its feed ends earlier. They may include damaged ones. It does not read the repository's catalog.
-Result<std::optional<uint64_t>> find_base_segment_end(const Repository& repository,
-                                                      const RepositoryBase& base);
 
 // The shortest timeline that has `version`. Its last_version is `version`.
 Result<Timeline> find_timeline(const Repository& repository, Timestamp version);
@@ -55,7 +50,7 @@ Result<Timeline> find_timeline(const Repository& repository, Timestamp version);
 Timeline shorten_timeline(const Repository& repository, Timeline timeline, Timestamp version);
 
 // `timeline` from the newest base before its own that has all its chunks, and the segments since. Fails if
-// there is none. A base of release 0.2.0 may hold discarded writes, so it never replaces a checked one.
+// there is none.
 Result<Timeline> extend_timeline(const Repository& repository, Timeline timeline);
 
 // After `read_error` in the base of `timeline`, passes the result of extend_timeline() to `load_timeline`.

@@ -4,6 +4,7 @@
 
 #include "backup/moment_source.h"
 #include "backup/retention.h"
+#include "backup/snapshot_backup.h"
 #include "backup/timeline.h"
 #include "cli/client_command.h"
 #include "cli/command.h"
@@ -59,33 +60,67 @@ int print_counts(const RestoreCounts& counts, const BackupArguments& arguments, 
 Result<int> run_create(const BackupArguments& arguments, const ClientArguments& client_arguments) {
   const auto client = client_arguments.create_client();
   if (!client) return tl::unexpected(client.error());
+  Result<Repository> repository = Repository::open(arguments.location, arguments.key_file);
+  if (!repository) return tl::unexpected(repository.error());
   audit_transfer(**client, v1::AuditTransferRequest::KIND_BACKUP, describe_range(arguments.range));
   v1::ScanRequest range = arguments.range;
   range.set_partition_count(arguments.partition_count);
   return create_backup([&] { return client_arguments.create_client({}); },
-                       client_arguments.get_call_options(), BackupDirectory(arguments.location), range,
-                       make_backup_observer())
-      .map([&](const auto& manifest) { return print_manifest(manifest, client_arguments.is_json); });
+                       client_arguments.get_call_options(), *repository, range, make_backup_observer())
+      .map([&](const auto& manifest) {
+        if (arguments.key_file.empty())
+          fmt::print(stderr, "The backup is not encrypted, because --key-file was not given.\n");
+        return print_manifest(manifest, client_arguments.is_json);
+      });
 }
 
-// Without a key file, the location must hold a backup from `create`.
-Result<BackupDirectory> open_directory(const BackupArguments& arguments) {
-  std::error_code error;
-  if (!arguments.location.starts_with("s3://") &&
-      !std::filesystem::exists(arguments.location + "/catalog", error))
-    return BackupDirectory(arguments.location);
-  return make_error(ErrorCode::kInvalidArgument, "{} is a continuous backup, which needs --key-file",
-                    arguments.location);
+// The result refers to `repository`, which stays empty for a backup of format 2 or 3.
+Result<RestoreSource> open_source(const BackupArguments& arguments, std::optional<Repository>& repository) {
+  const BackupDirectory directory(arguments.location);
+  if (arguments.key_file.empty() && directory.has_manifest())
+    return open_backup_source(directory, arguments.range);
+  return arguments.open_existing().and_then([&](Repository opened) {
+    if (repository.emplace(std::move(opened)).get_catalog().has_snapshot() && !arguments.version)
+      return open_snapshot_source(*repository, arguments.range);
+    return open_moment_source(*repository, arguments.version, arguments.range, arguments.work_directory)
+        .map([](RestoreSource source) {
+          fmt::print(stderr, "The records are as of {}\n",
+                     format_moment(source.description.source_version()));
+          return source;
+        });
+  });
+}
+
+// Reads every record and outcome of a snapshot backup.
+Result<int> verify_snapshot(const wire::BackupManifest& manifest, const Result<RestoreSource>& source,
+                            bool is_json) {
+  if (!source) return tl::unexpected(source.error());
+  const BackupObserver observer = make_backup_observer();
+  uint64_t record_count = 0;
+  Result<> verified = source->read_records([&](const v1::Record&) {
+    if (++record_count % kProgressRecordCount == 0)
+      observer.report_progress(
+          fmt::format("verified {} of {} records", record_count, manifest.record_count()));
+    return Result<>();
+  });
+  for (const auto& [keyspace, volume_count] : source->volume_counts) {
+    if (verified) verified = source->read_outcomes(keyspace, [](v1::Record&) { return Result<>(); });
+  }
+  return verified.map([&] { return print_manifest(manifest, is_json); });
 }
 
 Result<int> run_verify(const BackupArguments& arguments) {
-  if (arguments.key_file.empty()) {
-    return open_directory(arguments)
-        .and_then(
-            [](const BackupDirectory& directory) { return verify_backup(directory, make_backup_observer()); })
-        .map([&](const auto& manifest) { return print_manifest(manifest, arguments.is_json); });
+  if (const BackupDirectory directory(arguments.location);
+      arguments.key_file.empty() && directory.has_manifest()) {
+    return directory.read_manifest().and_then([&](const wire::BackupManifest& manifest) {
+      return verify_snapshot(manifest, open_backup_source(directory, {}), arguments.is_json);
+    });
   }
   Result<Repository> repository = Repository::open_existing(arguments.location, arguments.key_file);
+  if (repository && repository->get_catalog().has_snapshot()) {
+    return verify_snapshot(repository->get_catalog().snapshot(), open_snapshot_source(*repository, {}),
+                           arguments.is_json);
+  }
   return repository.and_then(verify_repository).map([&](uint64_t object_count) {
     fmt::print(fmt::runtime(arguments.is_json ? "{{\"objectCount\":{}}}\n" : "{} objects are intact\n"),
                object_count);
@@ -93,66 +128,37 @@ Result<int> run_verify(const BackupArguments& arguments) {
   });
 }
 
-// The result refers to `repository`.
-Result<RestoreSource> open_source(const BackupArguments& arguments, std::optional<Repository>& repository) {
-  if (arguments.key_file.empty()) {
-    return open_directory(arguments).and_then(
-        [&](const BackupDirectory& directory) { return open_backup_source(directory, arguments.range); });
-  }
-  return arguments.open_existing()
-      .and_then([&](Repository opened) {
-        return open_moment_source(repository.emplace(std::move(opened)), arguments.version, arguments.range,
-                                  arguments.work_directory);
-      })
-      .map([](RestoreSource source) {
-        fmt::print(stderr, "The records are as of {}\n", format_moment(source.description.source_version()));
-        return source;
-      });
-}
-
-// Makes the follower retain the moment of a restore. Returns the marker's contents, or nothing if it created
-// none.
-Result<std::optional<v1::Restore>> retain_moment(BlockingClient& client, CallOptions options,
-                                                 const BackupArguments& arguments, v1::Restore restore) {
+// Makes the follower retain the moment of `restore`. Returns the marker's contents.
+Result<v1::Restore> retain_moment(BlockingClient& client, CallOptions options,
+                                  const BackupArguments& arguments, v1::Restore restore) {
   const Result<ClusterIdentity> cluster = identify_clusters(client, options, restore);
   if (!cluster) return tl::unexpected(cluster.error());
-  // A restore under other keys names no source, and counts as one into another cluster.
-  const bool is_own_backup = get_source_cluster(restore, *cluster) == *cluster;
+  // The restore's source refers to the catalog of another Repository, which must not be reloaded.
   Result<Repository> repository = Repository::open_existing(arguments.location, arguments.key_file);
   if (!repository) return tl::unexpected(repository.error());
   restore.clear_source_restores();
   restore.set_cluster_id(cluster->id);
   restore.set_creation_micros(cluster->creation_micros);
-  const Timestamp now = std::chrono::system_clock::now().time_since_epoch() / 1us;
-  restore.set_begin_version(is_own_backup ? get_short_marker_time(now) : now);
+  restore.set_begin_version(std::chrono::system_clock::now().time_since_epoch() / 1us);
   const RestoreMarker marker{restore.source_version(), restore.begin_version()};
-  const Result<> created = repository->create_marker(marker, restore);
-  if (!created && !is_own_backup) {
-    fmt::print(stderr, "twinstore: {}\nThe restore fails if a follower deletes its moment.\n",
-               created.error().message);
-  }
+  if (Result<> created = create_required_marker(*repository, marker, restore); !created)
+    return tl::unexpected(created.error());
   // The moment may have expired before the marker existed.
   const Result<Timeline> timeline = repository->reload_catalog().and_then(
       [&] { return find_timeline(*repository, marker.source_version); });
-  if (timeline) return created ? std::optional(restore) : std::nullopt;
+  if (timeline) return restore;
   std::ignore = repository->remove_marker(marker);
   return tl::unexpected(timeline.error());
 }
 
-Result<int> run_restore(const BackupArguments& arguments, const ClientArguments& client_arguments) {
-  const auto client = client_arguments.create_client({});
-  if (!client) return tl::unexpected(client.error());
+// Fails if nothing was restored. Otherwise it returns the exit code.
+Result<int> restore_source(BlockingClient& client, const RestoreSource& source,
+                           const BackupArguments& arguments, const ClientArguments& client_arguments) {
   const CallOptions options = client_arguments.get_call_options();
-  std::optional<Repository> repository;
-  Result<RestoreSource> source = open_source(arguments, repository);
-  if (source && !arguments.target_keyspace.empty())
-    source = rename_keyspace(*source, arguments.target_keyspace);
-  Result<RestoreCounts> counts = source.and_then([&](const RestoreSource& opened) {
-    return compare_backup(**client, options, opened, make_backup_observer());
-  });
+  Result<RestoreCounts> counts = compare_backup(client, options, source, make_backup_observer());
   if (counts && !arguments.has_no_pending_resends)
-    counts = check_resend_safety(**client, options, *source, *counts).map([&] { return *counts; });
-  if (!counts) return make_error(counts.error().code, "{}\nNothing was restored.", counts.error().message);
+    counts = check_resend_safety(client, options, source, *counts).map([&] { return *counts; });
+  if (!counts) return tl::unexpected(counts.error());
   if (arguments.existing == ExistingRecords::kRefuse && !counts->first_conflict_key.empty()) {
     fmt::print(
         stderr,
@@ -163,24 +169,43 @@ Result<int> run_restore(const BackupArguments& arguments, const ClientArguments&
   }
   constexpr std::string_view kAdvice = "The restore may be partial. Run it again to continue.";
   if (!arguments.is_dry_run) {
-    const auto retained =
-        repository ? retain_moment(**client, options, arguments, source->description) : std::nullopt;
-    if (!retained)
-      return make_error(retained.error().code, "{}\nNothing was restored.", retained.error().message);
     exit_on_termination(kAdvice);
-    counts = restore_backup(**client, options, *source, arguments.existing, *counts, make_backup_observer());
-    if (const std::optional<v1::Restore>& marked = *retained; repository && marked && counts) {
-      if (const Result<> removed = remove_ended_markers(*repository, *marked); !removed)
-        fmt::print(stderr, "twinstore: the restore's marker remains: {}\n", removed.error().message);
-    } else if (repository && marked && counts.error().code == ErrorCode::kPermissionDenied) {
-      std::ignore = repository->remove_marker({marked->source_version(), marked->begin_version()});
-    }
+    counts = restore_backup(client, options, source, arguments.existing, *counts, make_backup_observer());
   }
   if (counts) return print_counts(*counts, arguments, client_arguments.is_json);
-  if (counts.error().code == ErrorCode::kPermissionDenied)
-    return make_error(counts.error().code, "{}\nNothing was restored.", counts.error().message);
+  if (counts.error().code == ErrorCode::kPermissionDenied) return tl::unexpected(counts.error());
   fmt::print(stderr, "twinstore: {}\n{}\n", counts.error().message, kAdvice);
   return kExitOutcomeUnknown;
+}
+
+Result<int> run_restore(const BackupArguments& arguments, const ClientArguments& client_arguments) {
+  const auto client = client_arguments.create_client({});
+  if (!client) return tl::unexpected(client.error());
+  std::optional<Repository> repository;
+  Result<RestoreSource> source = open_source(arguments, repository);
+  if (source && !arguments.target_keyspace.empty())
+    source = rename_keyspace(*source, arguments.target_keyspace);
+  Result<int> exit_code = source.and_then([&](const RestoreSource& opened) -> Result<int> {
+    // Only a continuous backup has a follower.
+    if (!repository || repository->get_catalog().has_snapshot() || arguments.is_dry_run ||
+        arguments.omits_marker)
+      return restore_source(**client, opened, arguments, client_arguments);
+    // The marker precedes the comparison, which reads every object that the writes will need.
+    const Result<v1::Restore> marked =
+        retain_moment(**client, client_arguments.get_call_options(), arguments, opened.description);
+    if (!marked) return tl::unexpected(marked.error());
+    Result<int> restored = restore_source(**client, opened, arguments, client_arguments);
+    // A partial restore needs the same objects to continue.
+    if (restored == kExitOutcomeUnknown) return restored;
+    const Result<> removed =
+        restored == 0 ? remove_ended_markers(*repository, *marked)
+                      : repository->remove_marker({marked->source_version(), marked->begin_version()});
+    if (!removed)
+      fmt::print(stderr, "twinstore: the restore's marker remains: {}\n", removed.error().message);
+    return restored;
+  });
+  if (exit_code) return exit_code;
+  return make_error(exit_code.error().code, "{}\nNothing was restored.", exit_code.error().message);
 }
 
 void add_backup_commands(CLI::App& app) {
@@ -189,9 +214,7 @@ void add_backup_commands(CLI::App& app) {
 
   CLI::App* create =
       group.add_subcommand("create", "Save one snapshot of the records, or resume an interrupted backup");
-  create->add_option("DIRECTORY", arguments->location, "The backup's directory")
-      ->check(check_path_argument)
-      ->required();
+  add_repository_options(*create, *arguments);
   add_range_options(*create, arguments->range);
   create
       ->add_option("--partitions", arguments->partition_count,
@@ -203,7 +226,7 @@ void add_backup_commands(CLI::App& app) {
     return run_create(*arguments, *client);
   });
 
-  CLI::App* verify = group.add_subcommand("verify", "Check every file of a backup; needs no cluster");
+  CLI::App* verify = group.add_subcommand("verify", "Check every object of a backup; needs no cluster");
   add_repository_options(*verify, *arguments);
   verify->add_flag("--json", arguments->is_json, "Print the result as JSON");
   set_action(*verify, [arguments] { return run_verify(*arguments); });
@@ -219,7 +242,8 @@ void add_backup_commands(CLI::App& app) {
       ->add_option("--into", arguments->target_keyspace,
                    "Write the records of PREFIX to this keyspace instead")
       ->check(check_nonempty_value);
-  add_work_directory_option(*restore, *arguments);
+  add_history_options(*restore, *arguments);
+  add_marker_option(*restore, *arguments);
   restore->footer(
       "Exit codes: 0 done, 1 nothing restored, 2 refused because of existing records, 3 interrupted.");
   const std::map<std::string, ExistingRecords> modes = {{"refuse", ExistingRecords::kRefuse},

@@ -32,8 +32,8 @@ Result<int> run_follow(const Arguments& arguments, const ClientArguments& client
   Result<Repository> repository = Repository::open(arguments.location, arguments.key_file);
   if (!repository) return tl::unexpected(repository.error());
   FollowOptions options = arguments.follow;
-  options.base_interval = convert_days(arguments.base_interval_days);
-  options.retention = convert_days(arguments.retention_days);
+  options.schedule.base_interval = convert_days(arguments.base_interval_days);
+  options.schedule.retention = convert_days(arguments.retention_days);
   // This settles the priority.
   if (const auto created = client.create_client(); !created) return tl::unexpected(created.error());
   options.call_options = client.get_call_options();
@@ -46,6 +46,10 @@ Result<int> run_list(const Arguments& arguments) {
   if (!repository) return tl::unexpected(repository.error());
   return list_intact_timelines(*repository).map([&](const std::vector<Timeline>& timelines) {
     for (const Timeline& timeline : timelines) {
+      if (!timeline.base->is_history_checked()) {
+        fmt::print(stderr, "The moments that need the base of {} need --accept-unchecked-base.\n",
+                   format_moment(timeline.base->version()));
+      }
       if (arguments.is_json) {
         fmt::print("{{\"firstVersion\":\"{}\",\"lastVersion\":\"{}\"}}\n", timeline.base->version(),
                    timeline.last_version);
@@ -101,9 +105,7 @@ Result<> print_history(const Repository& repository, const Timeline& timeline, c
       return print_history(repository, extended, arguments);
     });
   }
-  return read.and_then([&] { return print_start({}); }).and_then([&] {
-    return check_timeline_end(repository, timeline);
-  });
+  return read.and_then([&] { return print_start({}); });
 }
 
 Result<int> run_history(const Arguments& arguments) {
@@ -159,8 +161,8 @@ Result<int> run_undo(const Arguments& arguments, const ClientArguments& client_a
   }
   const Result<> undone = undo_job(
       **client, *repository,
-      {arguments.subject, arguments.after_version.value_or(0), arguments.is_dry_run, arguments.work_directory,
-       client_arguments.get_call_options(), make_backup_observer().report_notice},
+      {arguments.subject, arguments.after_version.value_or(0), arguments.is_dry_run, arguments.omits_marker,
+       arguments.work_directory, client_arguments.get_call_options(), make_backup_observer().report_notice},
       print_key);
   if (!undone && (arguments.is_dry_run || (counts[0] == 0 && !is_outcome_unknown(undone.error()))))
     return tl::unexpected(undone.error());
@@ -184,7 +186,7 @@ void add_continuous_backup_commands(CLI::App& app) {
     return command;
   };
 
-  CLI::App* create_key = group.add_subcommand("create-key", "Write a new key for continuous backups");
+  CLI::App* create_key = group.add_subcommand("create-key", "Write a new encryption key for backups");
   create_key->add_option("FILE", arguments->key_file, "It must not exist")
       ->check(check_path_argument)
       ->required();
@@ -233,7 +235,7 @@ void add_continuous_backup_commands(CLI::App& app) {
   add_moment_option(*history, "--after", arguments->after_version,
                     "Skip the bases before the last one up to this moment");
   history->add_flag("--json", arguments->is_json, "Print one JSON object per change");
-  add_work_directory_option(*history, *arguments);
+  add_history_options(*history, *arguments);
   set_action(*history, [=] { return run_history(*arguments); });
 
   CLI::App* undo = add_command("undo", "Revert one job's transactions, and keep all later writes");
@@ -244,7 +246,8 @@ void add_continuous_backup_commands(CLI::App& app) {
   add_moment_option(*undo, "--after", arguments->after_version,
                     "A moment before the job began, to read less of the backup");
   undo->add_flag("--dry-run", arguments->is_dry_run, "Only name the keys");
-  add_work_directory_option(*undo, *arguments);
+  add_history_options(*undo, *arguments);
+  add_marker_option(*undo, *arguments);
   set_action(*undo, [=, client = add_client_options(*undo, {.priority = "batch", .timeout_seconds = 60})] {
     return run_undo(*arguments, *client);
   });

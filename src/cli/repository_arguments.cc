@@ -9,6 +9,7 @@ namespace twinstore {
 
 Result<Repository> RepositoryArguments::open_existing() const {
   Result<Repository> repository = Repository::open_existing(location, key_file);
+  if (repository && accepts_unchecked_base) repository->accept_unchecked_bases();
   Result<> checked = repository ? repository->check_segments() : Result<>();
   while (!checked && repository->reload_after_expiry()) checked = repository->check_segments();
   if (!checked) fmt::print(stderr, "Warning: {}\n", checked.error().message);
@@ -20,23 +21,28 @@ CLI::App& get_backup_group(CLI::App& app) {
 }
 
 CLI::Option* add_repository_options(CLI::App& command, RepositoryArguments& arguments) {
-  command
-      .add_option("LOCATION", arguments.location,
-                  "The backup's directory, or s3://BUCKET/PATH for a continuous one")
+  command.add_option("LOCATION", arguments.location, "The backup's directory, or s3://BUCKET/PATH")
       ->check(check_path_argument)
       ->required();
   return command
-      .add_option("--key-file", arguments.key_file,
-                  "The key of a continuous backup, from `backup create-key`")
+      .add_option("--key-file", arguments.key_file, "The backup's encryption key, from `backup create-key`")
       ->check(check_path_argument);
 }
 
-void add_work_directory_option(CLI::App& command, RepositoryArguments& arguments) {
+void add_marker_option(CLI::App& command, RepositoryArguments& arguments) {
+  command.add_flag(
+      "--without-marker", arguments.omits_marker,
+      "Write nothing to a continuous backup; a running follower may then delete what is being read");
+}
+
+void add_history_options(CLI::App& command, RepositoryArguments& arguments) {
   command
       .add_option("--work-directory", arguments.work_directory,
                   "Where a continuous backup's changes are sorted")
       ->check(CLI::ExistingDirectory)
       ->capture_default_str();
+  command.add_flag("--accept-unchecked-base", arguments.accepts_unchecked_base,
+                   "Use a base of release 0.2.0, which may hold writes that the cluster discarded");
 }
 
 CLI::Option* add_moment_option(CLI::App& command, const std::string& name, std::optional<Timestamp>& version,

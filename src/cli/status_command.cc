@@ -102,6 +102,8 @@ std::string format_backups(const v1::GetStatusResponse& status) {
     std::string state =
         backup.restorable_version() == 0 ? "has no restorable moment yet" : "has an unknown age";
     if (backup.has_age_seconds()) state = fmt::format("is restorable to {} s ago", backup.age_seconds());
+    if (backup.damaged_object_count() > 0)
+      state += fmt::format(" (damaged objects: {})", backup.damaged_object_count());
     parts.push_back(backup.name() + ' ' + state);
   }
   return parts.empty() ? "no continuous backup" : fmt::to_string(fmt::join(parts, ", "));

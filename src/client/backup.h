@@ -22,16 +22,6 @@ struct BackupObserver {
 // A client has one thread for its connections, so parallel transfers each create their own.
 using ClientFactory = std::function<Result<std::unique_ptr<BlockingClient>>()>;
 
-// Writes one snapshot of the key range in `range` to `directory`, which is missing, empty, or holds an
-// interrupted backup of the same cluster and range. That one is resumed if its snapshot still exists, and
-// otherwise replaced. `range.partition_count()` scans run in parallel.
-Result<wire::BackupManifest> create_backup(const ClientFactory& create_client, CallOptions options,
-                                           const BackupDirectory& directory, const v1::ScanRequest& range,
-                                           const BackupObserver& observer);
-
-// Reads and checks every file.
-Result<wire::BackupManifest> verify_backup(const BackupDirectory& directory, const BackupObserver& observer);
-
 // What a restore does with records in the backup's range that differ from the backup or are not in it.
 enum class ExistingRecords : uint8_t { kRefuse, kKeep, kReplace };
 

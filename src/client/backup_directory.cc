@@ -25,13 +25,6 @@ std::string format_header(char version, std::string_view body) {
   return fmt::format("{}{} {:016x}{:016x}\n", kMagic, version, hash.high64, hash.low64);
 }
 
-Result<> write_message(const fs::path& path, const google::protobuf::Message& message) {
-  std::string contents(kHeaderBytes, ' ');
-  message.AppendToString(&contents);
-  contents.replace(0, kHeaderBytes, format_header(kVersion, std::string_view(contents).substr(kHeaderBytes)));
-  return write_file_atomically(path, contents);
-}
-
 template <typename Message>
 Result<Message> read_message(const fs::path& path) {
   const Result<std::string> contents = read_file(path);
@@ -104,12 +97,9 @@ Result<wire::BackupManifest> BackupDirectory::read_manifest() const {
   return read_message<wire::BackupManifest>(path_ / kManifestFileName);
 }
 
-Result<> BackupDirectory::write_manifest(const wire::BackupManifest& manifest) const {
-  return write_message(path_ / kManifestFileName, manifest);
-}
-
-Result<> BackupDirectory::write_chunk(const wire::BackupChunk& chunk) const {
-  return write_message(get_chunk_path(chunk.partition(), chunk.index()), chunk);
+bool BackupDirectory::has_manifest() const {
+  std::error_code error;
+  return fs::exists(path_ / kManifestFileName, error);
 }
 
 Result<wire::BackupChunk> BackupDirectory::read_chunk(const std::string& backup_id, uint32_t partition,
@@ -121,13 +111,6 @@ Result<wire::BackupChunk> BackupDirectory::read_chunk(const std::string& backup_
     return chunk;
   return make_error(ErrorCode::kDataLoss, "{} is not chunk {} of this backup's partition {}", path.string(),
                     index, partition);
-}
-
-void BackupDirectory::remove_chunks() const {
-  std::error_code error;
-  for (const fs::directory_entry& entry : fs::directory_iterator(path_, error)) {
-    if (entry.path().filename().string().starts_with(kChunkFilePrefix)) fs::remove(entry.path(), error);
-  }
 }
 
 Result<> BackupDirectory::read_outcomes(const wire::BackupManifest& manifest, const std::string& keyspace,
@@ -147,10 +130,6 @@ Result<> BackupDirectory::read_records(const wire::BackupManifest& manifest,
 Result<uint64_t> BackupDirectory::merge_partitions(
     const wire::BackupManifest& manifest, const std::string& outcome_keyspace,
     const std::function<Result<>(v1::Record&)>& handle_record) const {
-  if (!manifest.is_complete()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the backup in {} is incomplete; run `twinstore backup create` again", path_.string());
-  }
   std::deque<PartitionReader> readers;
   for (int index = 0; index < manifest.partitions_size(); ++index) {
     if (manifest.partitions(index).outcome_keyspace() == outcome_keyspace)

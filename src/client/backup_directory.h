@@ -8,21 +8,18 @@
 
 namespace twinstore {
 
-// The files of one backup (docs/backup.md). Each is checksummed, has mode 0600, and is durable once written.
+// Reads a backup of format 2 or 3, which earlier releases wrote. Each file is the line
+// "twinstore-backup FORMAT HASH", where HASH is the XXH3-128 of the protobuf message that follows.
 class BackupDirectory {
  public:
   explicit BackupDirectory(std::filesystem::path path) : path_(std::move(path)) {}
 
-  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
-
+  [[nodiscard]] bool has_manifest() const;
   // Fails with kNotFound if there is none, and with kDataLoss if it is damaged.
   [[nodiscard]] Result<wire::BackupManifest> read_manifest() const;
-  [[nodiscard]] Result<> write_manifest(const wire::BackupManifest& manifest) const;
-  [[nodiscard]] Result<> write_chunk(const wire::BackupChunk& chunk) const;
   // Fails with kDataLoss, naming the file, unless it is intact and is that chunk of the backup `backup_id`.
   [[nodiscard]] Result<wire::BackupChunk> read_chunk(const std::string& backup_id, uint32_t partition,
                                                      uint64_t index) const;
-  void remove_chunks() const;
 
   // Passes each record of a complete backup to `handle_record` in key order, while other threads read ahead.
   // Fails with kDataLoss unless the chunks are exactly those that `manifest` describes.

@@ -21,29 +21,39 @@ Result<> narrow_range(v1::Restore& description, const v1::ScanRequest& selection
   return {};
 }
 
+Result<RestoreSource> describe_backup(const wire::BackupManifest& manifest,
+                                      const v1::ScanRequest& selection) {
+  if (!manifest.is_complete())
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the backup is incomplete; run `twinstore backup create` again");
+  RestoreSource source{.has_outcomes = manifest.has_outcomes()};
+  v1::Restore& description = source.description;
+  description.set_prefix(manifest.scan().prefix());
+  description.set_start_key(manifest.scan().start_key());
+  description.set_end_key(manifest.scan().end_key());
+  description.set_source_cluster_id(manifest.cluster_id());
+  description.set_source_version(manifest.snapshot_micros());
+  *description.mutable_source_restores() = manifest.restores();
+  description.set_source_creation_micros(manifest.creation_micros());
+  if (Result<> narrowed = narrow_range(description, selection); !narrowed)
+    return tl::unexpected(narrowed.error());
+  for (const wire::BackupManifest::Keyspace& keyspace : manifest.keyspaces())
+    source.volume_counts[keyspace.name()] = keyspace.volume_count();
+  return source;
+}
+
 Result<RestoreSource> open_backup_source(const BackupDirectory& directory, const v1::ScanRequest& selection) {
   const Result<wire::BackupManifest> manifest = directory.read_manifest();
   if (!manifest) return tl::unexpected(manifest.error());
-  RestoreSource source{.has_outcomes = manifest->has_outcomes()};
-  v1::Restore& description = source.description;
-  description.set_prefix(manifest->scan().prefix());
-  description.set_start_key(manifest->scan().start_key());
-  description.set_end_key(manifest->scan().end_key());
-  description.set_source_cluster_id(manifest->cluster_id());
-  description.set_source_version(manifest->snapshot_micros());
-  *description.mutable_source_restores() = manifest->restores();
-  description.set_source_creation_micros(manifest->creation_micros());
-  if (Result<> narrowed = narrow_range(description, selection); !narrowed)
-    return tl::unexpected(narrowed.error());
-  for (const wire::BackupManifest::Keyspace& keyspace : manifest->keyspaces())
-    source.volume_counts[keyspace.name()] = keyspace.volume_count();
-  source.read_records =
-      [=, range = KeyRange::from_bounds(description)](const RestoreSource::RecordHandler& handle_record) {
-        return directory.read_records(*manifest, [&](v1::Record& record) {
-          return range.contains(record.key()) ? handle_record(record) : Result<>();
-        });
-      };
-  source.read_outcomes = std::bind_front(&BackupDirectory::read_outcomes, directory, *manifest);
+  Result<RestoreSource> source = describe_backup(*manifest, selection);
+  if (!source) return source;
+  source->read_records = [=, range = KeyRange::from_bounds(source->description)](
+                             const RestoreSource::RecordHandler& handle_record) {
+    return directory.read_records(*manifest, [&](v1::Record& record) {
+      return range.contains(record.key()) ? handle_record(record) : Result<>();
+    });
+  };
+  source->read_outcomes = std::bind_front(&BackupDirectory::read_outcomes, directory, *manifest);
   return source;
 }
 

@@ -25,6 +25,10 @@ struct RestoreSource {
 // The keys that are both in `description` and in `selection`. Fails if there is none.
 Result<> narrow_range(v1::Restore& description, const v1::ScanRequest& selection);
 
+// The part of a snapshot backup that is in `selection`, without its read functions. Fails unless it is
+// complete.
+Result<RestoreSource> describe_backup(const wire::BackupManifest& manifest, const v1::ScanRequest& selection);
+
 // The part of the backup in `directory` that is in `selection`.
 Result<RestoreSource> open_backup_source(const BackupDirectory& directory, const v1::ScanRequest& selection);
 

@@ -393,8 +393,10 @@ void add_backup_findings(const ClusterMap& map, const StatusEvidence& evidence,
   Timestamp now = 0;
   for (const auto& [node, report] : evidence.node_reports) now = std::max(now, report->timestamp());
   std::vector<std::string> names;
+  std::vector<std::string> damaged_names;
   for (const v1::ContinuousBackup& row : map.get_settings().backups()) {
     v1::ContinuousBackup& backup = *status.add_backups() = row;
+    if (row.is_newest_base_damaged()) damaged_names.push_back(row.name());
     // A backup reports only through an active controller.
     if (now == 0 || evidence.active_controller == 0) continue;
     // While its first base is being copied, it only has to keep up with the changes.
@@ -407,6 +409,10 @@ void add_backup_findings(const ClusterMap& map, const StatusEvidence& evidence,
       status, "BACKUP_BEHIND", v1::HEALTH_DEGRADED, "Continuous backups that lack the last 5 minutes",
       "Check the output of `twinstore backup follow`, or run `twinstore backup forget NAME` if it has ended.",
       names);
+  add_name_finding(status, "BACKUP_DAMAGED", v1::HEALTH_DEGRADED,
+                   "Continuous backups whose newest base or changes are damaged",
+                   "Check the backup's store. `twinstore backup follow` is copying a new base.",
+                   damaged_names);
 }
 
 }  // namespace

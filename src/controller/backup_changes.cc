@@ -11,20 +11,13 @@ namespace {
 constexpr int kMaxBackupCount = 16;
 constexpr size_t kNameSuffixBytes = 8;
 
-// Release 0.2.0 reports no repository id.
-constexpr std::string_view kReleasedNameSuffix = "v020";
-
-std::string add_name_suffix(std::string_view name, std::string_view suffix) {
-  return fmt::format("{}-{}", name.substr(0, kMaxNameBytes - kNameSuffixBytes - 1),
-                     suffix.substr(0, kNameSuffixBytes));
-}
-
-// The name of the row that `request` adds or updates. A row of release 0.2.0 does not identify its
-// repository, so no report with an id updates it.
+// The name of the row that `request` adds or updates. A report never updates another repository's row.
 std::string select_backup_name(const google::protobuf::RepeatedPtrField<v1::ContinuousBackup>& backups,
                                const v1::ReportBackupRequest& request) {
   const std::string& id = request.repository_id();
-  std::string suffixed_name = add_name_suffix(request.name(), id.empty() ? kReleasedNameSuffix : id);
+  std::string suffixed_name =
+      fmt::format("{}-{}", request.name().substr(0, kMaxNameBytes - kNameSuffixBytes - 1),
+                  id.substr(0, kNameSuffixBytes));
   const bool needs_suffix = std::ranges::any_of(backups, [&](const v1::ContinuousBackup& backup) {
     return backup.name() == (backup.repository_id() == id ? suffixed_name : request.name());
   });
@@ -36,10 +29,11 @@ std::string select_backup_name(const google::protobuf::RepeatedPtrField<v1::Cont
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
                                 const v1::ReportBackupRequest& request) {
   if (auto valid = validate_name("name", request.name()); !valid) return tl::unexpected(valid.error());
-  if (!request.repository_id().empty()) {
-    if (auto valid = validate_name("repositoryId", request.repository_id()); !valid)
-      return tl::unexpected(valid.error());
-  }
+  if (request.repository_id().empty())
+    return make_error(ErrorCode::kInvalidArgument,
+                      "repositoryId is required; upgrade `twinstore backup follow`");
+  if (auto valid = validate_name("repositoryId", request.repository_id()); !valid)
+    return tl::unexpected(valid.error());
   AdminChange change;
   auto& backups = *(*change.update.mutable_settings() = map.get_settings()).mutable_backups();
   const std::string name = select_backup_name(backups, request);
@@ -52,8 +46,9 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   v1::ContinuousBackup& backup = is_new ? *backups.Add() : *found;
   backup.set_name(name);
   backup.set_repository_id(request.repository_id());
-  // It falls if the backup has lost objects.
-  if (request.restorable_version() != 0) backup.set_restorable_version(request.restorable_version());
+  backup.set_restorable_version(request.restorable_version());
+  backup.set_damaged_object_count(request.damaged_object_count());
+  backup.set_is_newest_base_damaged(request.is_newest_base_damaged());
   if (is_new || !request.is_stalled()) backup.set_saved_version(request.saved_version());
   if (is_new) change.event_code = "BACKUP_ADDED";
   change.description = "Track continuous backup " + name;

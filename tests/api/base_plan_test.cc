@@ -23,14 +23,14 @@ TEST(BasePlanTest, NeedsEveryKeyspaceOfTheFeed) {
   const std::string token = ChangePosition::parse_request(map, request).value().format_token();
 
   // As a node lists them whose map is from before "archive" was added.
-  wire::RepositoryCatalog catalog;
-  (*catalog.mutable_volume_counts())["north"] = 4;
-  const Result<RepositoryBase> incomplete = plan_base(catalog, token, 2);
+  std::map<std::string, uint32_t> volume_counts;
+  volume_counts["north"] = 4;
+  const Result<RepositoryBase> incomplete = plan_base("", volume_counts, token, 2);
   ASSERT_FALSE(incomplete);
   EXPECT_EQ(incomplete.error().code, ErrorCode::kUnavailable);
 
-  (*catalog.mutable_volume_counts())["archive"] = 4;
-  EXPECT_EQ(plan_base(catalog, token, 2).value().partitions_size(), 6);
+  volume_counts["archive"] = 4;
+  EXPECT_EQ(plan_base("", volume_counts, token, 2).value().partitions_size(), 6);
 }
 
 }  // namespace

@@ -50,7 +50,8 @@ class BackupTest(LabTestCase):
         self.assertIn("1500 records", self.run_command("backup create existing north/existing/"))
         self.assertIn("complete backup", self.run_command("backup create existing north/existing/", exit_code=1))
         self.assertEqual((self.directory / "existing").stat().st_mode & 0o777, 0o700)
-        self.assertEqual({path.stat().st_mode & 0o777 for path in (self.directory / "existing").iterdir()}, {0o600})
+        for path in (self.directory / "existing").rglob("*"):
+            self.assertEqual(path.stat().st_mode & 0o777, 0o700 if path.is_dir() else 0o600, path)
 
         self.run_command("delete north/existing/000001")
         version = int(json.loads(self.run_command("put north/existing/000002 edited --json"))["version"])
@@ -73,35 +74,53 @@ class BackupTest(LabTestCase):
         self.run_command("backup create damaged south/damaged/ --partitions 2")
         self.run_command("backup create other south/damaged/ --partitions 2")
         self.run_command("delete south/damaged/000001")
-        chunk = self.directory / "damaged/chunk-000-00000000"
+        chunk = self.directory / "damaged/base-0000000001/0000-00000000"
         original = chunk.read_bytes()
         for contents, message in [
-            (original[:-1] + bytes([original[-1] ^ 1]), "checksum"),
-            (original[:-5], "checksum"),
-            (original.replace(b"backup 3", b"backup 4", 1), "format version"),
-            ((self.directory / "other/chunk-000-00000000").read_bytes(), "not chunk 0 of this backup"),
-            ((self.directory / "damaged/chunk-001-00000000").read_bytes(), "not chunk 0 of this backup"),
+            (original[:-1] + bytes([original[-1] ^ 1]), "is damaged"),
+            (original[:-5], "is damaged"),
+            (original.replace(b"repository 1", b"repository 2", 1), "repository format 1"),
+            ((self.directory / "other/base-0000000001/0000-00000000").read_bytes(), "under another name"),
+            (chunk.with_name("0001-00000000").read_bytes(), "under another name"),
         ]:
             chunk.write_bytes(contents)
             self.assertIn(message, self.run_command("backup verify damaged", exit_code=1))
             self.assertIn(message, self.run_command("backup restore damaged", exit_code=1))
         chunk.unlink()
-        self.assertIn("chunk-000-00000000", self.run_command("backup verify damaged", exit_code=1))
+        self.assertIn("0000-00000000", self.run_command("backup verify damaged", exit_code=1))
         self.run_command("get south/damaged/000001", exit_code=2)
         self.assertIn("holds no backup", self.run_command("backup create .", exit_code=1))
+
+    def test_backup_with_a_key_is_encrypted(self) -> None:
+        secret = "078-05-1120"
+        self.run_command(f"put north/encrypted/ssn {secret}")
+        for name in ("key", "other-key"):
+            self.run_command(f"backup create-key {name}")
+        self.assertIn("1 records", self.run_command("backup create encrypted north/encrypted/ --key-file key"))
+        self.run_command("backup create plain north/encrypted/")
+        for path in (self.directory / "encrypted").rglob("*"):
+            self.assertNotRegex(b"" if path.is_dir() else path.read_bytes(), b"078-05|north/")
+        self.run_command("delete north/encrypted/ssn")
+        for line, message in (
+            ("restore encrypted", "needs --key-file"),
+            ("restore encrypted --key-file other-key", "another key"),
+            # Whoever can write the location could otherwise replace an encrypted backup.
+            ("restore plain --key-file key", "another key"),
+            ("restore encrypted --key-file key --at 1", "single snapshot"),
+            ("follow encrypted north/encrypted/ --key-file key", "single snapshot"),
+            ("create s3://backups", "needs --key-file"),
+        ):
+            self.assertIn(message, self.run_command(f"backup {line}", exit_code=1))
+        self.assertIn("1 records", self.run_command("backup verify encrypted --key-file key"))
+        self.run_command("backup restore encrypted --key-file key")
+        self.assertEqual(self.run_command("get north/encrypted/ssn --raw"), secret)
 
     def test_interrupted_backup_and_restore_resume(self) -> None:
         self.assertIn("0 records", self.run_command("backup create empty state/resumed/"))
         self.import_records("state/resumed/", 2000, 100_000)
         expected = self.export_values("state/resumed/")
-        manifest = self.directory / "resumed/manifest"
-        self.interrupt_command(
-            "backup create resumed state/resumed/ --partitions 2",
-            # The first manifest has no page tokens, and so no chunks.
-            lambda: (
-                manifest.exists() and manifest.stat().st_size > (self.directory / "empty/manifest").stat().st_size + 64
-            ),
-        )
+        chunk = self.directory / "resumed/base-0000000001/0000-00000000"
+        self.interrupt_command("backup create resumed state/resumed/ --partitions 2", chunk.exists)
         shutil.copytree(self.directory / "resumed", self.directory / "expired")
         self.assertIn("incomplete", self.run_command("backup verify resumed", exit_code=1))
         self.assertIn("another cluster or key range", self.run_command("backup create resumed north/", exit_code=1))
@@ -111,6 +130,7 @@ class BackupTest(LabTestCase):
         time.sleep(FINAL_SNAPSHOT_LEASE_SECONDS + 2)
         self.assertIn("2001 records", self.run_command("backup create expired state/resumed/"))
         self.assertIn("2001 records", self.run_command("backup verify expired"))
+        self.assertEqual([path.name for path in self.directory.glob("expired/base-*/*0-00000000")], [chunk.name])
 
         self.run_command("backup restore empty --existing replace")
         self.assertEqual(self.export_values("state/resumed/"), {})

@@ -26,7 +26,7 @@ class BackupAcrossRestartsTest(BackupTestCase):
             subprocess.Popen(command.split(), cwd=self.directory, stderr=subprocess.PIPE, text=True)
         )
         self.addCleanup(process.kill)
-        while process.poll() is None and not any(self.directory.glob("copy/chunk-000-*")):
+        while process.poll() is None and not any(self.directory.glob("copy/base-*/0000-*")):
             pass
         process.send_signal(signal.SIGSTOP)
         self.client.commit([Put("state/0/later", 1)])

@@ -10,9 +10,10 @@ import time
 import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 from backup_test_case import BackupTestCase, wait_until
-from twinstore import Add, Client, ClientConfig, Put, TwinstoreError
+from twinstore import Add, Put, TwinstoreError
 
 
 class RepositoryFaultTest(BackupTestCase):
@@ -28,32 +29,39 @@ class RepositoryFaultTest(BackupTestCase):
             if int(path.name) >= first_index:
                 path.unlink()
 
-    def check_restore_after_lost_segments(self, name: str, get_first_index: Callable[[list[int]], int]) -> None:
+    def check_restore_after_lost_segments(
+        self, name: str, get_first_index: Callable[[list[int]], int], *, loses_moments: bool
+    ) -> None:
         key = f"north/{name}/license"
         self.client.commit([Put(key, "valid")])
         first_segments = self.write_three_bases(name)
         self.remove_segments(name, get_first_index(first_segments))
         version = self.client.commit([Put(key, "revoked")]).version
         follower = self.start_follower(f"{name} north/{name}/ --name {name}")
-        segment = self.directory / f"{name}/changes-000000/{first_segments[-1] + 2:010}"
-        wait_until(lambda: segment.exists() or follower.poll() is not None, "the lost indexes are used again")
-        self.assertIsNone(follower.poll())
         self.wait_for_backup(name, version)
+        self.assertIsNone(follower.poll())
         self.stop_follower(follower)
-        self.run_backup(f"verify {name}")
+        self.assertLessEqual(
+            set(first_segments[:2]), {int(path.name[5:]) for path in self.directory.glob(f"{name}/base-*")}
+        )
+        self.run_backup(f"verify {name}", exit_code=int(loses_moments))
         self.run_backup(f"restore {name} --into south")
         self.assertEqual(self.scan_values(f"south/{name}/"), {f"south/{name}/license": "revoked"})
 
     def test_segments_lost_before_an_unfinished_base(self) -> None:
-        self.check_restore_after_lost_segments("unfinished", lambda first_segments: first_segments[-1] - 1)
+        self.check_restore_after_lost_segments(
+            "unfinished", lambda first_segments: first_segments[-1] - 1, loses_moments=False
+        )
 
     def test_segments_lost_before_a_complete_base(self) -> None:
-        self.check_restore_after_lost_segments("complete", lambda first_segments: first_segments[1] - 1)
+        self.check_restore_after_lost_segments(
+            "complete", lambda first_segments: first_segments[1] - 1, loses_moments=True
+        )
 
     def test_all_segments_lost(self) -> None:
-        self.check_restore_after_lost_segments("all", lambda _: 0)
+        self.check_restore_after_lost_segments("all", lambda _: 0, loses_moments=True)
 
-    def test_follower_replaces_damaged_newest_segments(self) -> None:
+    def test_follower_repeats_the_changes_of_damaged_newest_segments(self) -> None:
         key = "north/damaged/ledger"
         arguments = "damaged north/damaged/ --name damaged"
         follower = self.start_follower(arguments)
@@ -64,16 +72,16 @@ class RepositoryFaultTest(BackupTestCase):
             versions.append(self.client.commit([Add(key, 1)]).version)
             self.wait_for_backup("damaged", versions[-1])
         self.stop_follower(follower)
-        damaged_objects = set()
+        damaged_objects = {}
         for path in set(self.directory.glob("damaged/changes-*/*[0-9]")) - intact_paths:
             path.write_bytes(path.read_bytes()[:-1])
-            damaged_objects.add(path.read_bytes())
+            damaged_objects[path] = path.read_bytes()
 
         follower = self.start_follower(arguments)
         versions.append(self.client.commit([Add(key, 1)]).version)
         self.wait_for_backup("damaged", versions[-1])
         self.stop_follower(follower)
-        self.assertEqual({path.read_bytes() for path in self.directory.glob("damaged/damaged-*")}, damaged_objects)
+        self.assertEqual({path: path.read_bytes() for path in damaged_objects}, damaged_objects)
         self.run_backup("verify damaged")
         for count, version in enumerate(versions, 1):
             self.run_backup(f"restore damaged --at {version} --into south --existing replace")
@@ -237,76 +245,69 @@ class RepositoryFaultTest(BackupTestCase):
         self.stop_follower(follower)
         with self.assertRaisesRegex(TwinstoreError, "its limit"):
             for index in range(16):
-                self.client.call_admin("ReportBackup", {"name": f"stale{index}"})
+                self.client.call_admin("ReportBackup", {"name": f"stale{index}", "repositoryId": "stale"})
         self.assertIn("its limit", self.run_backup(f"follow new-{arguments}", exit_code=1))
         (self.directory / "limit").rename(self.directory / "moved-limit")
         self.start_follower(f"moved-{arguments}")
         for value in range(2):
             self.wait_for_backup("moved-limit", self.client.commit([Put("north/limit/a", value)]).version)
 
-    def test_two_followers_without_a_repository_id_are_expected_to_share_a_status(self) -> None:
-        """Known issue B36. Only their connections and interleaved versions tell two followers of 0.2.0 apart."""
+    def test_report_without_a_repository_id_is_refused(self) -> None:
+        with self.assertRaisesRegex(TwinstoreError, "repositoryId is required"):
+            self.client.call_admin("ReportBackup", {"name": "released", "restorableVersion": 1})
+        self.assertEqual(self.client.call_admin("GetStatus").get("backups", []), [])
 
-        def list_versions() -> list[int]:
-            backups = self.client.call_admin("GetStatus").get("backups", [])
-            return sorted(int(row["restorableVersion"]) for row in backups if row["name"].startswith("released"))
+    def test_damaged_segment_is_reported_until_a_new_base_is_complete(self) -> None:
+        def get_backup() -> dict[str, Any]:
+            return dict(next(iter(self.client.call_admin("GetStatus").get("backups", [])), {}))
 
-        lagging, current = (
-            self.enterContext(Client(ClientConfig.read_file(self.config_path), timeout=30)) for _ in range(2)
-        )
-        for follower, version in ((lagging, 1), (current, 101), (lagging, 2), (current, 102)):
-            follower.call_admin(
-                "ReportBackup", {"name": "released", "restorableVersion": version, "savedVersion": version}
-            )
-        wait_until(lambda: 102 in list_versions(), "the status has version 102")
-        self.assertEqual(list_versions(), [102], "if the versions are [2, 102], B36 is fixed: require them")
-        self.skipTest("expected failure: the status lacks the lagging follower's version 2")
+        def has_finding() -> bool:
+            return "BACKUP_DAMAGED" in [finding["code"] for finding in self.client.call_admin("GetStatus")["findings"]]
 
-    def test_follower_without_a_repository_id_has_its_own_status(self) -> None:
-        def list_versions() -> dict[str, int]:
-            backups = self.client.call_admin("GetStatus").get("backups", [])
-            return {row["name"]: int(row["restorableVersion"]) for row in backups if row["name"].startswith("mixed")}
+        key = "north/rotten/ledger"
+        self.start_follower("rotten north/rotten/ --name rotten")
+        self.wait_for_backup("rotten")
+        first_version = self.client.commit([Add(key, 1)]).version
+        self.wait_for_backup("rotten", first_version)
+        intact_paths = set(self.directory.glob("rotten/changes-*/*[0-9]"))
+        for _ in range(3):
+            self.wait_for_backup("rotten", last_version := self.client.commit([Add(key, 1)]).version)
+        path = min(set(self.directory.glob("rotten/changes-*/*[0-9]")) - intact_paths)
+        # Files in place of their directories keep the next bases from being written.
+        blocking_paths = [self.directory / f"rotten/base-{index:010}" for index in range(2, 200)]
+        for blocking_path in blocking_paths:
+            blocking_path.touch()
+        path.write_bytes(path.read_bytes()[:-1])
 
-        def report_version(repository_id: str, version: int) -> dict[str, int]:
-            report = {"name": "mixed", "repositoryId": repository_id, "restorableVersion": version}
-            self.client.call_admin("ReportBackup", report)
-            wait_until(lambda: version in list_versions().values(), f"the status has version {version}")
-            return list_versions()
+        wait_until(has_finding, "the status has BACKUP_DAMAGED")
+        self.assertIn(int(get_backup()["restorableVersion"]), range(first_version, last_version))
+        wait_until(lambda: self.list_periods("rotten")[-1][1] < last_version, "the list ends before the damage")
+        self.assertIn(path.name, self.run_backup("restore rotten --existing replace", exit_code=1))
+        for blocking_path in blocking_paths:
+            blocking_path.unlink()
+        wait_until(lambda: not has_finding(), "a new base is complete")
+        self.assertEqual(get_backup()["damagedObjectCount"], 1)
+        self.run_backup("restore rotten --into south")
+        self.assertEqual(self.scan_values("south/rotten/"), {"south/rotten/ledger": 4})
 
-        self.assertEqual(report_version("", 1), {"mixed": 1})
-        self.assertEqual(report_version("moved", 6), {"mixed": 1, "mixed-moved": 6})
-        for name in ("mixed", "mixed-moved"):
-            self.client.call_admin("ForgetBackup", {"name": name})
-        self.assertEqual(report_version("original", 2), {"mixed": 2})
-        for version in (3, 4):
-            self.assertEqual(report_version("", version), {"mixed": 2, "mixed-v020": version})
-        self.assertEqual(report_version("moved", 5), {"mixed": 2, "mixed-v020": 4, "mixed-moved": 5})
-        for name in ("mixed", "mixed-v020", "mixed-moved"):
-            self.client.call_admin("ForgetBackup", {"name": name})
-
-    def test_new_repository_takes_no_status_of_a_follower_without_a_repository_id(self) -> None:
-        def list_versions() -> dict[str, int]:
-            backups = self.client.call_admin("GetStatus").get("backups", [])
-            return {row["name"]: int(row["restorableVersion"]) for row in backups if row["name"].startswith("kept")}
-
-        def follow_until_current(location: str) -> None:
-            version = self.client.commit([Put("north/kept/a", 1)]).version
-            follower = self.start_follower(f"{location} north/kept/ --name kept")
-            wait_until(lambda: max(list_versions().values(), default=0) >= version, f"the status has version {version}")
-            self.stop_follower(follower)
-
-        expected_versions: dict[str, int] = {}
-        for name in ("kept", "kept-v020"):
-            if expected_versions:
-                self.client.call_admin("ForgetBackup", {"name": "kept"})
-                self.client.call_admin("ReportBackup", {"name": "kept", "repositoryId": "old", "restorableVersion": 1})
-            self.client.call_admin("ReportBackup", {"name": "kept", "restorableVersion": 1})
-            expected_versions[name] = 1
-            follow_until_current(name)
-            self.assertLessEqual(expected_versions.items(), list_versions().items())
-            self.assertEqual(len(list_versions()), 2 * len(expected_versions))
-        for name in list_versions():
-            self.client.call_admin("ForgetBackup", {"name": name})
+    def test_restore_and_undo_are_refused_without_their_marker(self) -> None:
+        key = "north/unmarked/ledger"
+        follower = self.start_follower("unmarked north/unmarked/ --name unmarked")
+        self.wait_for_backup("unmarked")
+        self.wait_for_backup("unmarked", self.client.commit([Put(key, 1)], transaction_id="unmarked-1").version)
+        self.stop_follower(follower)
+        for arguments, expected in (("undo unmarked unmarked-", {}), ("restore unmarked", {key: 1})):
+            values = self.scan_values(key)
+            for options, exit_code in (("", 1), ("--without-marker", 0)):
+                self.assertEqual(self.scan_values(key), values)
+                command = f"twinstore backup {arguments} {options} --key-file key --config {self.config_path}"
+                # Root would ignore the directory's mode, so it is mounted read-only.
+                script = f"mount --bind -o ro unmarked unmarked && {command}"
+                output = self.run_program(
+                    "unshare", "--map-root-user", "--mount", "sh", "-c", script, exit_code=exit_code
+                )
+                self.assertEqual("add --without-marker" in output, exit_code == 1)
+            self.assertEqual(self.scan_values(key), expected)
 
     def test_backups_with_one_name_have_a_status_each(self) -> None:
         def list_versions() -> list[int]:

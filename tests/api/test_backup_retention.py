@@ -73,9 +73,19 @@ class RetentionTest(BackupTestCase):
     def test_restore_does_not_begin_after_its_moment_has_expired(self) -> None:
         self.write_two_bases("restore")
         line = f"restore restore --at {self.list_periods('restore')[0][0]} --existing replace"
-        with self.pause_during_expiry("restore", line, "base-0000000001/0000-00000000", exit_code=1) as output:
+        with self.pause_during_expiry("restore", line, exit_code=1) as output:
             self.wait_for_expiry("restore")
         self.assertIn("Nothing was restored", output.result())
+
+    def test_restore_retains_its_moment_while_it_compares(self) -> None:
+        self.write_two_bases("compare")
+        line = f"restore compare --at {self.list_periods('compare')[0][0]} --existing replace"
+        index = int(max(self.directory.glob("compare/changes-*/*[0-9]")).name) + 10
+        with self.pause_during_expiry("compare", line, "base-0000000001/0000-00000000") as output:
+            wait_until((self.directory / f"compare/changes-000000/{index:010}").exists, f"segment {index} exists")
+        self.assertIn("Restored", output.result())
+        self.assertEqual(self.scan_values("north/compare/"), {})
+        self.wait_for_expiry("compare")
 
     def test_dry_run_of_an_undo_skips_an_expired_base(self) -> None:
         self.write_two_bases("preview")
@@ -109,7 +119,7 @@ class RetentionTest(BackupTestCase):
     def test_undo_delays_expiry_until_it_ends(self) -> None:
         self.write_two_bases("undo")
         self.assertIn("no transaction", self.run_backup("undo undo absent-", exit_code=1))
-        # The follower checks for expired bases every 5 s, and writes a segment every 2 s at most.
+        # The follower plans after each segment, and an expiry takes it a few plans.
         index = int(max(self.directory.glob("undo/changes-*/*[0-9]")).name) + 10
         with self.pause_during_expiry("undo", "undo undo undo-old --json") as output:
             wait_until((self.directory / f"undo/changes-000000/{index:010}").exists, f"segment {index} exists")

@@ -1,5 +1,6 @@
 """A continuous backup whose cluster is rolled back to a copy of its data."""
 
+import re
 import shutil
 import subprocess
 import unittest
@@ -49,7 +50,8 @@ class RollbackTest(BackupTestCase):
         # The new base may have been completed meanwhile.
         catalog_path.write_bytes(catalog)
 
-        self.run_backup("restore resend --existing replace")
+        (moment,) = re.findall(r"the changes after (\S+) are not usable", self.run_backup("restore resend", 1))
+        self.run_backup(f"restore resend --at {moment} --existing replace")
         self.assertEqual(self.scan_values(key), {key: 100})
         self.client.commit([Add(key, 50)], transaction_id="payment")
         self.assertEqual(self.scan_values(key), {key: 150})

@@ -199,7 +199,7 @@ class CommandTest(MaintenanceTestCase):
             ("twinstore put north/a --file", "--file"),
             ("twinstore get north/a --config", "--config"),
             ("twinstore import", "FILE"),
-            ("twinstore backup create", "DIRECTORY"),
+            ("twinstore backup create", "LOCATION"),
             ("twinstore backup verify", "LOCATION"),
             ("twinstore backup verify absent --key-file", "--key-file"),
             ("twinstore init absent.toml --output", "--output"),

@@ -273,7 +273,8 @@ class ContinuousBackupTest(BackupTestCase):
         self.run_command("backup forget aged")
         self.assertEqual(get_backup(), {})
         version = self.list_periods("aged")[0][1] - 600 * 10**6
-        self.client.call_admin("ReportBackup", {"name": "aged", "restorableVersion": version, "savedVersion": version})
+        report = {"name": "aged", "repositoryId": "aged", "restorableVersion": version, "savedVersion": version}
+        self.client.call_admin("ReportBackup", report)
         self.assertGreaterEqual(int(get_backup()["ageSeconds"]), 600)
         self.assertTrue(has_finding())
         self.run_command("backup forget aged")

@@ -41,7 +41,7 @@ class RestoreAfterRollbackTest(BackupTestCase):
                 self.run_command(f"backup create {paused}-after north/{paused}/after/")
                 self.client.commit([Delete(f"north/{intact_id}")])
 
-                outcome_chunk_path = max(self.directory.glob(f"{paused}-{paused}/chunk-*"))
+                outcome_chunk_path = max(self.directory.glob(f"{paused}-{paused}/base-*/*"))
                 with self.pause_restore(f"{paused}-{paused} --config {config_path}", outcome_chunk_path):
                     self.run_command(f"backup restore {paused}-{running} --config {config_path}")
                 self.assertTrue(other.commit([Add(f"north/{intact_id}", 50)], transaction_id=intact_id).is_committed)
@@ -58,7 +58,7 @@ class RestoreAfterRollbackTest(BackupTestCase):
 
         second_path, third_path = map(self.start_other_cluster, ("second", "third"))
         self.run_command(f"backup restore unchanged-before --config {second_path}")
-        outcome_chunk_path = max(self.directory.glob("unchanged-after/chunk-*"))
+        outcome_chunk_path = max(self.directory.glob("unchanged-after/base-*/*"))
         with self.pause_restore(f"unchanged-after --config {second_path}", outcome_chunk_path):
             self.run_command(f"backup create unchanged-north north/ --config {second_path}")
         self.run_command(f"backup create unchanged-south south/ --config {second_path}")
@@ -75,7 +75,7 @@ class RestoreAfterRollbackTest(BackupTestCase):
         self.client.commit([Delete("north/imported/payment")])
 
         second_path, third_path = map(self.start_other_cluster, ("second", "third"))
-        with self.pause_restore(f"imported --config {second_path}", max(self.directory.glob("imported/chunk-*"))):
+        with self.pause_restore(f"imported --config {second_path}", max(self.directory.glob("imported/base-*/*"))):
             self.run_command(f"backup create during-import north/local/ --config {second_path}")
         self.run_command(f"backup create after-import north/ --config {second_path}")
         for name in ("during-import", "after-import"):

@@ -2,6 +2,7 @@
 
 import ctypes
 import json
+import shutil
 import subprocess
 import unittest
 from pathlib import Path
@@ -134,16 +135,27 @@ class RestoreResendTest(LabTestCase):
             target.run_transaction(["state/customer"], mock.Mock(side_effect=ValueError), transaction_id="customer")
 
     def convert_to_format_2(self, directory: Path) -> None:
-        """Removes the outcomes, and the manifest's fields 11 to 13, as written before they existed."""
-        root = Path(__file__).resolve().parents[2] / "proto"
-        protoc = ["protoc", f"-I{root}", "twinstore/wire/backup.proto"]
-        body = (directory / "manifest").read_bytes().split(b"\n", 1)[1]
-        text = subprocess.check_output([*protoc, "--decode=twinstore.wire.BackupManifest"], input=body).decode()
-        text = text[: text.rindex("partitions {")]
-        bodies = {path: path.read_bytes().split(b"\n", 1)[1] for path in directory.iterdir()}
-        bodies[directory / "manifest"] = subprocess.check_output(
-            [*protoc, "--encode=twinstore.wire.BackupManifest"], input=text.encode()
-        )
+        """Replaces the backup of north/old/ by one as release 0.1.0 wrote it, which has no outcomes."""
+        manifest = json.loads(self.run_command(f"backup verify {directory} --json"))
+        version = json.loads(self.add("old-100", 100, "north/old/sum"))["version"]
+        shutil.rmtree(directory)
+        directory.mkdir()
+
+        def encode_message(name: str, text: str) -> bytes:
+            root = Path(__file__).resolve().parents[2] / "proto"
+            command = ["protoc", f"-I{root}", "twinstore/wire/backup.proto", f"--encode=twinstore.wire.{name}"]
+            return subprocess.check_output(command, input=text.encode())
+
+        bodies = {
+            directory / "manifest": encode_message(
+                "BackupManifest",
+                f'cluster_id: "{manifest["clusterId"]}" snapshot_micros: {manifest["snapshotMicros"]} '
+                'scan {prefix: "north/old/"} record_count: 1 is_complete: true partitions {chunk_count: 1}',
+            ),
+            directory / "chunk-000-00000000": encode_message(
+                "BackupChunk", f'records {{key: "north/old/sum" version: {version} value {{integer: 100}}}}'
+            ),
+        }
         for path, body in bodies.items():
             path.write_bytes(f"twinstore-backup 2 {hash_body(body)}\n".encode() + body)
 

@@ -101,7 +101,12 @@ class S3BackupTest(BackupTestCase):
             self.start_follower(location)
         wait_until(lambda: len(self.client.call_admin("GetStatus")["backups"]) == 2, "each endpoint has a status")
 
-        self.assertIn("holds no continuous backup", self.run_backup("list s3://backups/other", 1))
+        self.run_backup("create s3://backups/snapshot south/")
+        self.client.commit([Put("south/during-outage", 2)])
+        self.run_backup("restore s3://backups/snapshot --existing replace")
+        self.assertEqual(self.scan_values("south/"), {"south/during-outage": 1})
+
+        self.assertIn("holds no backup", self.run_backup("list s3://backups/other", 1))
         self.assertIn("NoSuchBucket", self.run_backup("list s3://missing", 1))
         with mock.patch.dict(os.environ, {"AWS_SECRET_ACCESS_KEY": "wrong"}):
             self.assertIn("status 403", self.run_backup(f"list {location}", 1))
@@ -133,7 +138,8 @@ class S3FaultTest(BackupTestCase):
         ):
             with self.subTest(defect):
                 self.store.defect = defect
-                self.assertRegex(self.run_backup("follow s3://backups north/", exit_code=1), message)
+                for command in ("follow", "create"):
+                    self.assertRegex(self.run_backup(f"{command} s3://backups north/", exit_code=1), message)
                 self.assertEqual(self.store.objects, {})
 
     def test_invalid_listing_is_repeated(self) -> None:
@@ -181,7 +187,7 @@ class S3RetryTest(unittest.TestCase):
             text=True,
             check=False,
         )
-        self.assertIn("holds no continuous backup", result.stderr)
+        self.assertIn("holds no backup", result.stderr)
         self.assertEqual(replies, [])
 
 

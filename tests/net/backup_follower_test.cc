@@ -78,10 +78,10 @@ class BackupFollowerTest : public ClusterFixture, public HttpHandler {
     const std::jthread server_thread([this] { loop.run(); });
     Repository repository = open_repository();
     const auto ignore_message = [](const std::string&) {};
-    const Error error =
-        follow_cluster([&] { return BlockingClient::create(config); }, repository,
-                       {.base_interval = 24h, .retention = 24h, .call_options = {.timeout = 60s}},
-                       {ignore_message, ignore_message});
+    const Error error = follow_cluster(
+        [&] { return BlockingClient::create(config); }, repository,
+        {.schedule = {.base_interval = 24h, .retention = 24h}, .call_options = {.timeout = 60s}},
+        {ignore_message, ignore_message});
     loop.stop();
     EXPECT_EQ(error.code, ErrorCode::kPermissionDenied) << error.message;
   }

@@ -9,7 +9,7 @@
 #include <mutex>
 #include <thread>
 
-#include "client/backup.h"
+#include "backup/snapshot_backup.h"
 #include "client/importer.h"
 #include "client/restore_session.h"
 #include "net/http_server.h"
@@ -115,9 +115,10 @@ class BlockingClientTest : public ClusterFixture, public HttpHandler {
 
 TEST_F(BlockingClientTest, BackupHasTheOutcomesOfAKeyspaceThatTheRoutesLack) {
   const auto ignore_message = [](const std::string&) {};
+  Repository repository = Repository::open(root / "backup", "").value();
   const Result<wire::BackupManifest> manifest =
-      create_backup([&] { return BlockingClient::create(config); }, call_options,
-                    BackupDirectory(root / "backup"), {}, {ignore_message, ignore_message});
+      create_backup([&] { return BlockingClient::create(config); }, call_options, repository, {},
+                    {ignore_message, ignore_message});
   ASSERT_TRUE(manifest) << manifest.error().message;
   ASSERT_EQ(manifest->partitions_size(), 2);
   EXPECT_EQ(manifest->partitions(1).outcome_keyspace(), "east");

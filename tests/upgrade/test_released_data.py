@@ -85,12 +85,15 @@ class ReleasedDataTest(ArchiveTestCase):
 
 class Format3DataTest(ReleasedDataTest):
     archive = Path(__file__).with_name("format-3.tar.xz")
+    has_unchecked_base = True
 
     def test_repository_restores_its_moments(self) -> None:
         self.start_cluster()
         self.cluster.wait_until_healthy()
-        location = self.repository_location
+        location: tuple[Path | str, ...] = self.repository_location
         self.cluster.run_command("backup", "verify", *location)
+        if self.has_unchecked_base:
+            location += ("--accept-unchecked-base",)
         for count in (self.history["repositoryTransactionCount"], self.history["backupTransactionCount"]):
             version = self.transactions[count - 1]["response"]["version"]
             self.cluster.run_command("backup", "restore", *location, "--at", version, "--existing", "replace")
@@ -99,6 +102,7 @@ class Format3DataTest(ReleasedDataTest):
 
 class Format4DataTest(Format3DataTest):
     archive = Path(__file__).with_name("format-4.tar.xz")
+    has_unchecked_base = False
 
     def test_tokens_keep_their_prefixes(self) -> None:
         self.start_cluster()

@@ -3,14 +3,18 @@
 #include <gmock/gmock.h>
 
 #include "backup/moment_source.h"
+#include "backup/repository_writer.h"
 #include "backup/retention.h"
 #include "backup/timeline.h"
+#include "tests/backup/faulty_store.h"
 #include "tests/support/temporary_directory.h"
 
 namespace twinstore {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr Timestamp kNow = 100'000'000;
 
 // A rename of the location stands for a mount or an unmount.
 class RepositoryTest : public testing::Test {
@@ -32,6 +36,7 @@ class RepositoryTest : public testing::Test {
     RepositoryBase& base = *catalog.add_bases();
     base.set_first_segment(first_segment);
     base.set_version(first_segment);
+    base.set_is_history_checked(true);
     base.add_partitions()->set_chunk_count(1);
     base.mutable_partitions(0)->set_keyspace("north");
     return repository.write_catalog(catalog).and_then(
@@ -56,6 +61,37 @@ class RepositoryTest : public testing::Test {
       record.mutable_value()->set_integer(1);
     }
     return chunk;
+  }
+
+  bool is_restorable(const Repository& repository, std::optional<Timestamp> version) {
+    return open_moment_source(repository, version, {}, directory_.get_path())
+        .and_then([](const RestoreSource& source) {
+          return source.read_records([](const v1::Record&) { return Result<>(); });
+        })
+        .has_value();
+  }
+
+  static Result<Timestamp> find_no_restore(Timestamp) { return UINT64_MAX; }
+
+  static void ignore_notice(const std::string&) {}
+
+  static RepositoryWriter::Options make_options(Duration retention) {
+    return {{.base_interval = 24h, .retention = retention}, std::launch::deferred, 2};
+  }
+
+  // Runs a follower that saves no segment, until its jobs are done. Returns its last plan.
+  static MaintenancePlan run_maintenance(Repository& repository, Duration retention, bool is_full = false,
+                                         const RepositoryWriter::RestoreLookup& lookup = find_no_restore) {
+    RepositoryWriter writer(repository, make_options(retention), ignore_notice);
+    EXPECT_TRUE(writer.resume());
+    if (is_full) EXPECT_TRUE(writer.free_space(kNow, lookup));
+    for (int round = 0; round < 50 && !is_full; ++round)
+      EXPECT_TRUE(writer.maintain_repository(kNow, lookup));
+    return writer.make_plan(kNow);
+  }
+
+  void truncate_segment(uint64_t index) {
+    fs::resize_file(location_ / fmt::format("changes-000000/{:010}", index), 1);
   }
 
   // The keys that a restore of the newest moment reads.
@@ -86,7 +122,7 @@ TEST_F(RepositoryTest, WritesNothingWhileTheLocationIsMissingOrEmpty) {
       ASSERT_FALSE(result);
       EXPECT_EQ(result.error().code, ErrorCode::kUnavailable);
     }
-    EXPECT_FALSE(repository.count_chunks({}, 0));
+    EXPECT_FALSE(repository.list_base_names({}));
     EXPECT_TRUE(has_mount_point ? fs::is_empty(location_) : !fs::exists(location_));
   }
   fs::rename(unmounted_path_, location_);
@@ -151,14 +187,12 @@ TEST_F(RepositoryTest, DamagedSegmentFailsOnlyTheMomentsThatNeedIt) {
     add_segments(repository, 0, kLastIndex + 1);
     const fs::path path = location_ / fmt::format("changes-000000/{:010}", damaged_index);
     fs::resize_file(path, fs::file_size(path) - 1);
-    const auto is_restorable = [&](std::optional<Timestamp> version) {
-      return open_moment_source(repository, version, {}, directory_.get_path()).has_value();
-    };
     for (Timestamp version = 1; version <= kLastIndex; ++version) {
       const uint64_t first_segment = version - (version - 1) % 3;
-      EXPECT_EQ(is_restorable(version), damaged_index < first_segment || damaged_index > version) << version;
+      EXPECT_EQ(is_restorable(repository, version), damaged_index < first_segment || damaged_index > version)
+          << version;
     }
-    EXPECT_EQ(is_restorable(std::nullopt), damaged_index < 7);
+    EXPECT_EQ(is_restorable(repository, std::nullopt), damaged_index < 7);
     EXPECT_TRUE(list_intact_timelines(repository));
     EXPECT_FALSE(verify_repository(repository));
   }
@@ -172,9 +206,8 @@ TEST_F(RepositoryTest, VerificationSkipsExpiredObjectsButNotLostOnes) {
   add_segments(follower, 0, 7);
   Repository partly_expired = open_repository();
   Repository damaged = open_repository();
-  wire::RepositoryCatalog catalog = follower.get_catalog();
-  ASSERT_TRUE(expire_bases(catalog, 4));
-  ASSERT_TRUE(follower.write_catalog(catalog) && delete_expired_objects(follower, catalog));
+  run_maintenance(follower, 0s);
+  const wire::RepositoryCatalog& catalog = follower.get_catalog();
 
   // One chunk, and the segments 4 to 6.
   EXPECT_EQ(verify_repository(fully_expired), 4);
@@ -209,18 +242,36 @@ TEST_F(RepositoryTest, MissingSegmentDoesNotMakeAnOlderMomentTheDefault) {
   EXPECT_TRUE(open_moment_source(repository, std::nullopt, {}, directory_.get_path()));
 }
 
-TEST_F(RepositoryTest, MissingSegmentOfALaterFeedDoesNotMakeAnOlderMomentTheDefault) {
+TEST_F(RepositoryTest, LaterFeedWithoutABaseDoesNotMakeAnOlderMomentTheDefault) {
   Repository repository = create_repository();
   ASSERT_TRUE(add_base(repository, 1));
   add_segments(repository, 0, 3);
   wire::ChangeSegment segment;
   segment.set_feed_segment(3);
   ASSERT_TRUE(repository.create_segment(3, segment));
-  ASSERT_TRUE(open_moment_source(repository, std::nullopt, {}, directory_.get_path()));
-  ASSERT_TRUE(add_base(repository, 4) && repository.create_segment(5, segment));
   const auto source = open_moment_source(repository, std::nullopt, {}, directory_.get_path());
   ASSERT_FALSE(source);
-  EXPECT_THAT(source.error().message, testing::HasSubstr("segment 4 of"));
+  EXPECT_THAT(source.error().message, testing::HasSubstr(format_moment(2)));
+  EXPECT_TRUE(is_restorable(repository, 2));
+}
+
+TEST_F(RepositoryTest, LossOfTheNewestSegmentsDoesNotMakeAnOlderMomentTheDefault) {
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1));
+  add_segments(repository, 0, 3);
+  RepositoryWriter writer(repository, make_options(24h), ignore_notice);
+  wire::ChangeSegment segment = writer.resume().value();
+  segment.set_complete_version(3);
+  ASSERT_TRUE(writer.append_segment(segment) && is_restorable(repository, std::nullopt));
+  ASSERT_TRUE(repository.remove_segment(3));
+  EXPECT_FALSE(is_restorable(open_repository(), std::nullopt));
+  EXPECT_FALSE(verify_repository(repository));
+}
+
+TEST_F(RepositoryTest, SegmentsWithoutACatalogAreNotTakenOver) {
+  add_segments(create_repository(), 5, 6);
+  fs::remove(location_ / "catalog");
+  EXPECT_FALSE(open_repository().write_catalog({}));
 }
 
 TEST_F(RepositoryTest, HistoryHasAGapFromAMissingSegmentToTheNextBase) {
@@ -289,72 +340,45 @@ TEST_F(RepositoryTest, BaseThatLostAChunkReplacesNoEarlierOne) {
   Repository repository = create_repository();
   ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4) && add_base(repository, 7));
   add_segments(repository, 0, 9);
-  const wire::RepositoryCatalog& catalog = repository.get_catalog();
-  EXPECT_EQ(find_expiry_version(repository, catalog, 8), 7);
-  ASSERT_TRUE(repository.remove_chunk(catalog.bases(2), 0, 0));
-  EXPECT_EQ(find_expiry_version(repository, catalog, 8), 4);
-  EXPECT_EQ(find_expiry_version(repository, catalog, 3), 0);
+  ASSERT_TRUE(repository.remove_chunk(repository.get_catalog().bases(2), 0, 0));
+  EXPECT_EQ(run_maintenance(repository, 5us).catalog.bases(0).version(), 1);
+  EXPECT_EQ(run_maintenance(repository, 0us).catalog.bases(0).version(), 4);
 }
 
-TEST_F(RepositoryTest, DamagedChunkOfAReplacingBaseCountsAsLost) {
+TEST_F(RepositoryTest, DamagedChunkIsReportedAndItsBaseReplacesNoEarlierOne) {
   Repository repository = create_repository();
   ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4));
   add_segments(repository, 0, 7);
-  const wire::RepositoryCatalog& catalog = repository.get_catalog();
-  EXPECT_TRUE(verify_replacing_base(repository, catalog, 4));
   fs::resize_file(location_ / "base-0000000004/0000-00000000", 0);
-  const Result<> verified = verify_replacing_base(repository, catalog, 4);
-  ASSERT_FALSE(verified);
-  EXPECT_EQ(verified.error().code, ErrorCode::kDataLoss);
-  EXPECT_EQ(find_expiry_version(repository, catalog, 6), 0);
-  EXPECT_EQ(find_timeline(repository, 6).value().base->version(), 1);
+  const MaintenancePlan plan = run_maintenance(repository, 0us);
+  EXPECT_EQ(plan.catalog.bases_size(), 2);
+  EXPECT_EQ(plan.restorable_version, 6);
+  EXPECT_TRUE(plan.is_newest_base_damaged);
+  EXPECT_EQ(plan.base_action, BaseAction::kStartNew);
+  EXPECT_TRUE(is_restorable(repository, 6));
 }
 
 TEST_F(RepositoryTest, ReplacingBaseNeedsExactlyTheSegmentsUpToItsVersion) {
-  for (const bool is_removed : {false, true}) {
-    for (uint64_t index = 2; index < 9; ++index) {
-      SCOPED_TRACE(fmt::format("segment {}, is_removed {}", index, is_removed));
+  for (const std::string_view damage : {"missing", "truncated", "unreadable"}) {
+    for (uint64_t case_index = 4; case_index < 32; ++case_index) {
+      const uint64_t index = case_index / 2;
+      const bool is_full = case_index % 2 == 1;
+      SCOPED_TRACE(fmt::format("segment {} is {}, is_full {}", index, damage, is_full));
       fs::remove_all(location_);
       Repository repository = create_repository();
       ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4));
       wire::RepositoryCatalog catalog = repository.get_catalog();
       catalog.mutable_bases(1)->set_version(6);
       ASSERT_TRUE(repository.write_catalog(catalog));
-      add_segments(repository, 0, 9);
-      if (is_removed) {
-        ASSERT_TRUE(repository.remove_segment(index));
-      } else {
-        fs::resize_file(location_ / fmt::format("changes-000000/{:010}", index), 1);
-      }
+      add_segments(repository, 0, 16);
+      const fs::path path = location_ / fmt::format("changes-000000/{:010}", index);
+      truncate_segment(index);
+      if (damage != "truncated") fs::remove(path);
+      // Reading a symbolic link to itself fails with ELOOP. Mode 000 would not fail for root.
+      if (damage == "unreadable") fs::create_symlink(path, path);
+      run_maintenance(repository, 0us, is_full);
       const bool is_needed = index >= 4 && index <= 6;
-      EXPECT_EQ(verify_replacing_base(repository, catalog, 6).has_value(), !is_needed);
-      EXPECT_EQ(find_expiry_version(repository, catalog, 8), is_needed ? 0 : 6);
-    }
-  }
-}
-
-TEST_F(RepositoryTest, UnreadableSegmentPreventsExpiryOnlyIfTheReplacingBaseNeedsIt) {
-  for (uint64_t index = 2; index < 16; ++index) {
-    SCOPED_TRACE(fmt::format("segment {}", index));
-    fs::remove_all(location_);
-    Repository repository = create_repository();
-    ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4));
-    wire::RepositoryCatalog catalog = repository.get_catalog();
-    catalog.mutable_bases(1)->set_version(6);
-    ASSERT_TRUE(repository.write_catalog(catalog));
-    add_segments(repository, 0, 16);
-    // Reading a directory fails with EISDIR. Mode 000 would not fail for root.
-    const fs::path path = location_ / fmt::format("changes-000000/{:010}", index);
-    fs::remove(path);
-    fs::create_directory(path);
-    ASSERT_EQ(repository.list_segments(0).value().find_missing_index(0), 16);
-    const Result<wire::ChangeSegment> segment = repository.read_segment(index);
-    ASSERT_FALSE(segment);
-    ASSERT_EQ(segment.error().code, ErrorCode::kInternal);
-    const bool is_needed = index >= 4 && index <= 6;
-    EXPECT_EQ(verify_replacing_base(repository, catalog, 6).has_value(), !is_needed);
-    if (!is_needed) {
-      EXPECT_EQ(find_expiry_version(repository, catalog, 15), 6);
+      EXPECT_EQ(fs::exists(location_ / "base-0000000001"), is_needed);
     }
   }
 }
@@ -367,7 +391,9 @@ TEST_F(RepositoryTest, BaseWhoseFeedEndsBeforeItsVersionReplacesNoEarlierOne) {
   segment.set_feed_segment(4);
   segment.set_complete_version(9);
   ASSERT_TRUE(repository.create_segment(4, segment));
-  EXPECT_EQ(find_expiry_version(repository, repository.get_catalog(), 9), 0);
+  const MaintenancePlan plan = run_maintenance(repository, 0us);
+  EXPECT_EQ(plan.catalog.bases_size(), 2);
+  EXPECT_EQ(plan.restorable_version, 3);
 }
 
 TEST_F(RepositoryTest, RestoreContinuesFromAnEarlierBaseAfterADamagedChunk) {
@@ -398,114 +424,121 @@ TEST_F(RepositoryTest, RestoreContinuesFromAnEarlierBaseAfterADamagedChunk) {
   EXPECT_EQ(keys.error().code, ErrorCode::kDataLoss);
 }
 
-TEST_F(RepositoryTest, DamagedChunkOfACheckedBaseDoesNotSelectABaseOfAnEarlierRelease) {
+TEST_F(RepositoryTest, BaseOfAnEarlierReleaseNeedsConsent) {
   Repository repository = create_repository();
   ASSERT_TRUE(add_base(repository, 1, make_chunk({"north/a", "north/discarded"})) &&
               add_base(repository, 4, make_chunk({"north/a"})));
   wire::RepositoryCatalog catalog = repository.get_catalog();
-  catalog.mutable_bases(1)->set_is_history_checked(true);
+  catalog.mutable_bases(0)->clear_is_history_checked();
   ASSERT_TRUE(repository.write_catalog(catalog));
   add_segments(repository, 0, 6);
-  ASSERT_EQ(read_keys(repository), std::vector<std::string>{"north/a"});
+  EXPECT_EQ(read_keys(repository), std::vector<std::string>{"north/a"});
+  EXPECT_FALSE(is_restorable(repository, 2));
 
-  fs::resize_file(location_ / "base-0000000004/0000-00000000", 1);
-  const auto keys = read_keys(repository);
-  ASSERT_FALSE(keys);
-  EXPECT_EQ(keys.error().code, ErrorCode::kDataLoss);
-}
-
-// Known issue B46. The record is later than segment 0, and no later segment has its write.
-TEST_F(RepositoryTest, BaseOfAnEarlierReleaseIsExpectedToRestoreADiscardedWrite) {
-  Repository repository = create_repository();
-  ASSERT_TRUE(add_base(repository, 1, make_chunk({"north/discarded"})));
-  add_segments(repository, 0, 3);
-  ASSERT_EQ(read_keys(repository), std::vector<std::string>{"north/discarded"})
-      << "the bug is fixed: require an error";
-  GTEST_SKIP() << "expected failure: the restore has a write that the feed's history lacks";
-}
-
-// Known issue B46, at a moment after a checked base.
-TEST_F(RepositoryTest, LostChunkOfACheckedBaseIsExpectedToRestoreADiscardedWrite) {
-  Repository repository = create_repository();
-  ASSERT_TRUE(add_base(repository, 1, make_chunk({"north/discarded"})) && add_base(repository, 4));
-  wire::RepositoryCatalog catalog = repository.get_catalog();
-  catalog.mutable_bases(1)->set_is_history_checked(true);
-  ASSERT_TRUE(repository.write_catalog(catalog));
-  add_segments(repository, 0, 6);
-  ASSERT_EQ(read_keys(repository), std::vector<std::string>{});
-  ASSERT_TRUE(repository.remove_chunk(catalog.bases(1), 0, 0));
-  ASSERT_EQ(read_keys(repository), std::vector<std::string>{"north/discarded"})
-      << "the bug is fixed: require an error";
-  GTEST_SKIP() << "expected failure: the restore has a write that the feed's history lacks";
-}
-
-// Known issue B64. Like the follower, it counts retention from the end of the last intact timeline.
-TEST_F(RepositoryTest, DamagedSegmentIsExpectedToExpireAMomentOfTheRetentionPeriod) {
-  constexpr Timestamp kRetentionMicros = 4;
-  Repository repository = create_repository();
-  ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4));
-  add_segments(repository, 0, 9);
-  fs::resize_file(location_ / "changes-000000/0000000006", 1);
-  const auto is_restorable = [&](Timestamp version) {
-    return open_moment_source(repository, version, {}, directory_.get_path())
-        .and_then([](const RestoreSource& source) {
-          return source.read_records([](const v1::Record&) { return Result<>(); });
-        })
-        .has_value();
-  };
-  // The newest restorable version is 5, so the retention period starts at version 1.
-  for (Timestamp version = 1; version < 9; ++version) ASSERT_EQ(is_restorable(version), version <= 5);
-  const Timestamp end = list_intact_timelines(repository).value().back().last_version;
-  const Timestamp expiry_version =
-      find_expiry_version(repository, repository.get_catalog(), end - kRetentionMicros).value();
-  if (verify_replacing_base(repository, repository.get_catalog(), expiry_version)) {
-    ASSERT_TRUE(expire_in_full_location(repository, expiry_version, end));
+  const fs::path chunk_path = location_ / "base-0000000004/0000-00000000";
+  fs::resize_file(chunk_path, 1);
+  for (const bool is_missing : {false, true}) {
+    if (is_missing) fs::remove(chunk_path);
+    const auto keys = read_keys(repository);
+    ASSERT_FALSE(keys);
+    EXPECT_THAT(keys.error().message, testing::HasSubstr("--accept-unchecked-base"));
   }
-  ASSERT_FALSE(is_restorable(2)) << "the bug is fixed: require that version 2 is restorable";
-  GTEST_SKIP() << "expected failure: retention deleted version 2, which is in the retention period";
+  repository.accept_unchecked_bases();
+  EXPECT_EQ(read_keys(repository).value().size(), 2);
+  EXPECT_TRUE(is_restorable(repository, 2));
 }
 
-TEST_F(RepositoryTest, QuarantineAcceptsAnExistingCopyOnlyIfItIsEqual) {
-  const Repository repository = create_repository();
-  const auto quarantine_truncated_segment = [&] {
-    add_segments(repository, 0, 1);
-    fs::resize_file(location_ / "changes-000000/0000000000", 0);
-    return repository.quarantine_segment(0);
-  };
-  const std::string name = quarantine_truncated_segment().value();
-  ASSERT_EQ(quarantine_truncated_segment(), name);
-  fs::resize_file(location_ / name, 1);
-  EXPECT_EQ(fs::file_size(location_ / quarantine_truncated_segment().value()), 0);
-  EXPECT_EQ(fs::file_size(location_ / name), 1);
-  EXPECT_EQ(repository.list_segments(0).value().get_end(), 0);
+TEST_F(RepositoryTest, RetentionCountsFromTheLastMomentBeforeADamagedSegment) {
+  for (const bool is_full : {false, true}) {
+    fs::remove_all(location_);
+    Repository repository = create_repository();
+    ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4));
+    add_segments(repository, 0, 9);
+    // An earlier verification is no evidence for a later expiry.
+    ASSERT_TRUE(repository.write_catalog(run_maintenance(repository, 24h).catalog));
+    truncate_segment(6);
+    const MaintenancePlan plan = run_maintenance(repository, 4us, is_full);
+    EXPECT_EQ(plan.restorable_version, 5);
+    EXPECT_EQ(plan.damaged_object_count, 1);
+    EXPECT_TRUE(plan.is_newest_base_damaged);
+    EXPECT_EQ(plan.base_action, BaseAction::kStartNew);
+    for (Timestamp version = 1; version < 9; ++version)
+      EXPECT_EQ(is_restorable(repository, version), version <= 5);
+    ASSERT_TRUE(repository.write_catalog(plan.catalog));
+    EXPECT_EQ(list_intact_timelines(repository).value().back().last_version, 5);
+  }
 }
 
-TEST_F(RepositoryTest, ExpiryIsRevertedForAMarkerThatAppearedAfterTheDecision) {
+TEST_F(RepositoryTest, FullDirectoryIsFreedAfterTheNewestBaseHasLostItsSegments) {
   Repository repository = create_repository();
-  ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4));
+  ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4) && add_base(repository, 9));
   add_segments(repository, 0, 7);
-  ASSERT_EQ(read_marked_version(repository, 4, 6), 4);
-  const RestoreMarker marker{.source_version = 2, .begin_micros = 6};
-  ASSERT_TRUE(repository.create_marker(marker, {}));
-  ASSERT_TRUE(store_expiry(repository, 4, 6));
-  EXPECT_TRUE(repository.get_catalog().expired_bases().empty());
-  EXPECT_TRUE(find_timeline(open_repository(), 2));
-
-  ASSERT_TRUE(repository.remove_marker(marker) && repository.create_marker({4, 6}, {}));
-  ASSERT_TRUE(store_expiry(repository, 4, 6));
-  EXPECT_EQ(open_repository().get_catalog().expired_bases_size(), 1);
-}
-
-TEST_F(RepositoryTest, ExpiryInAFullLocationHonoursAMarkerThatAppearedAfterTheDecision) {
-  Repository repository = create_repository();
-  ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4));
-  add_segments(repository, 0, 7);
-  const RestoreMarker marker{.source_version = 2, .begin_micros = 6};
-  ASSERT_TRUE(repository.create_marker(marker, {}) && expire_in_full_location(repository, 4, 6));
-  EXPECT_TRUE(find_timeline(open_repository(), 2));
-
-  ASSERT_TRUE(repository.remove_marker(marker) && expire_in_full_location(repository, 4, 6));
+  EXPECT_EQ(run_maintenance(repository, 0us, true).restorable_version, 6);
   EXPECT_FALSE(fs::exists(location_ / "base-0000000001"));
+  EXPECT_TRUE(is_restorable(repository, 6));
+}
+
+TEST_F(RepositoryTest, VerificationContinuesAtItsStoredCursor) {
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1));
+  add_segments(repository, 0, 30);
+  uint64_t cursor = 0;
+  for (int run = 0; run < 3; ++run) {
+    RepositoryWriter writer(repository, make_options(24h), ignore_notice);
+    wire::ChangeSegment segment = writer.resume().value();
+    for (int round = 0; round < 2; ++round) ASSERT_TRUE(writer.maintain_repository(kNow, find_no_restore));
+    ASSERT_TRUE(writer.append_segment(segment));
+    const uint64_t earlier =
+        std::exchange(cursor, open_repository().get_catalog().bases(0).segment_pass().cursor());
+    EXPECT_GT(cursor, earlier);
+  }
+}
+
+TEST_F(RepositoryTest, ExpiryHonoursMarkersAndListedRestores) {
+  for (const bool is_full : {false, true}) {
+    fs::remove_all(location_);
+    Repository repository = create_repository();
+    ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4));
+    add_segments(repository, 0, 7);
+    const RestoreMarker marker{.source_version = 2, .begin_micros = 6};
+    ASSERT_TRUE(repository.create_marker(marker, {}));
+    run_maintenance(repository, 0us, is_full);
+    EXPECT_TRUE(is_restorable(open_repository(), 2));
+    ASSERT_TRUE(repository.remove_marker(marker));
+    run_maintenance(repository, 0us, is_full, [](Timestamp) { return Result<Timestamp>(2); });
+    EXPECT_TRUE(is_restorable(open_repository(), 2));
+
+    ASSERT_TRUE(repository.create_marker({4, 6}, {}));
+    run_maintenance(repository, 0us, is_full);
+    EXPECT_FALSE(fs::exists(location_ / "base-0000000001"));
+  }
+}
+
+// The marker appears after any number of the follower's listings, as long as the catalog has its moment.
+TEST_F(RepositoryTest, ExpiryIsRevertedForAMarkerThatAppearedAfterTheDecision) {
+  uint64_t reverted_count = 0;
+  for (uint64_t listing_count = 1; listing_count < 12; ++listing_count) {
+    StoreState state;
+    const auto open_in_memory = [&] {
+      return Repository::open("memory", std::make_unique<FaultyStore>(state, true),
+                              ObjectCipher::make_keyless())
+          .value();
+    };
+    Repository repository = open_in_memory();
+    ASSERT_TRUE(repository.write_catalog({}) && add_base(repository, 1) && add_base(repository, 4));
+    add_segments(repository, 0, 7);
+    const std::string catalog = state.objects.at("catalog");
+    bool has_marker = false;
+    state.after_listing = [&](const std::string& prefix) {
+      if (prefix == "restore-" && state.call_counts["list restore-"] == listing_count &&
+          state.objects.at("catalog") == catalog)
+        has_marker = state.objects.emplace("restore-2-6", "").second;
+    };
+    run_maintenance(repository, 0us);
+    EXPECT_EQ(find_timeline(open_in_memory(), 2).has_value(), has_marker) << listing_count;
+    reverted_count += has_marker && state.objects.at("catalog") != catalog ? 1 : 0;
+  }
+  EXPECT_EQ(reverted_count, 1);
 }
 
 TEST(RetentionTest, RestoreRetainsItsSourceUntilItIsFinishedOrAbandoned) {

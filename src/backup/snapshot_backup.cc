@@ -1,0 +1,243 @@
+#include "backup/snapshot_backup.h"
+
+#include <mutex>
+#include <numeric>
+
+#include "backup/base_reader.h"
+#include "backup/base_writer.h"
+#include "backup/retention.h"
+#include "common/keys.h"
+#include "common/token.h"
+
+namespace twinstore {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A run fails once it has lost this many snapshots.
+constexpr int kMaxSnapshotCount = 5;
+
+// Opens the snapshots of a new backup: that of the records, and then one of each keyspace's outcomes.
+Result<RepositoryBase> open_snapshots(BlockingClient& client, CallOptions options,
+                                      const v1::ScanRequest& range, wire::BackupManifest& manifest,
+                                      const BackupObserver& observer) {
+  RepositoryBase base;
+  base.set_is_history_checked(true);
+  const auto open_snapshot = [&](const v1::ScanRequest& request) {
+    return client
+        .scan_bulk_page(request, options,
+                        [&] { observer.report_progress("the cluster is busy; waiting to start"); })
+        .map([&](const v1::ScanResponse& response) {
+          for (const std::string& token : response.partition_tokens()) {
+            RepositoryBase::Partition& partition = *base.add_partitions();
+            partition.set_page_token(token);
+            partition.set_keyspace(request.outcome_keyspace());
+            partition.set_has_outcomes(!request.outcome_keyspace().empty());
+          }
+          return response.snapshot_version();
+        });
+  };
+  const Result<uint64_t> version = open_snapshot(range);
+  if (!version) return tl::unexpected(version.error());
+  const bool has_volumes = !base.partitions().empty();
+  manifest.set_snapshot_micros(has_volumes ? *version
+                                           : std::chrono::system_clock::now().time_since_epoch() / 1us);
+  // The keyspaces are listed after the records' snapshot, so they include all of its keyspaces.
+  const auto volume_counts = client.get_volume_counts(options);
+  if (!volume_counts) return tl::unexpected(volume_counts.error());
+  for (const auto& [name, volume_count] : *volume_counts) {
+    wire::BackupManifest::Keyspace& keyspace = *manifest.add_keyspaces();
+    keyspace.set_name(name);
+    keyspace.set_volume_count(volume_count);
+    if (!has_volumes || !KeyRange::from_bounds(range).overlaps_keyspace(keyspace.name())) continue;
+    v1::ScanRequest request;
+    request.set_outcome_keyspace(keyspace.name());
+    request.set_partition_count(1);
+    if (const Result<uint64_t> opened = open_snapshot(request); !opened)
+      return tl::unexpected(opened.error());
+  }
+  return client.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options)
+      .map([&](const v1::ListRestoresResponse& list) {
+        *manifest.mutable_restores() = list.restores();
+        manifest.set_creation_micros(list.creation_micros());
+        return base;
+      });
+}
+
+// Replaces the catalog's base by an empty one of new snapshots.
+Result<> begin_snapshot(BlockingClient& client, CallOptions options, Repository& repository,
+                        const std::string& cluster_id, const v1::ScanRequest& range,
+                        const BackupObserver& observer) {
+  wire::RepositoryCatalog catalog = repository.get_catalog();
+  catalog.set_cluster_id(cluster_id);
+  catalog.set_prefix(range.prefix());
+  wire::BackupManifest& manifest = *catalog.mutable_snapshot() = {};
+  manifest.set_backup_id(generate_random_hex(16));
+  manifest.set_has_outcomes(true);
+  manifest.set_cluster_id(cluster_id);
+  *manifest.mutable_scan() = range;
+  manifest.mutable_scan()->clear_partition_count();
+  Result<RepositoryBase> base = open_snapshots(client, options, range, manifest, observer);
+  if (!base) return tl::unexpected(base.error());
+  // A new name, so that no chunk of an earlier snapshot is taken for one of this.
+  base->set_first_segment(catalog.bases().empty() ? 1 : catalog.bases(0).first_segment() + 1);
+  catalog.mutable_expired_bases()->MergeFrom(catalog.bases());
+  catalog.clear_bases();
+  *catalog.add_bases() = std::move(*base);
+  return repository.write_catalog(catalog);
+}
+
+Result<> finish_snapshot(const ClientFactory& create_client, CallOptions options, Repository& repository,
+                         const BackupObserver& observer) {
+  wire::RepositoryCatalog catalog = repository.get_catalog();
+  wire::BackupManifest& manifest = *catalog.mutable_snapshot();
+  std::mutex mutex;
+  std::vector<uint64_t> record_counts(catalog.bases(0).partitions_size());
+  const auto report_progress = [&](std::string_view state) {
+    observer.report_progress(
+        fmt::format("{} {} records", state, std::reduce(record_counts.begin(), record_counts.end())));
+  };
+  // Every partition is scanned at once, because a snapshot that is not read expires.
+  const BaseSource source{.create_client = create_client,
+                          .options = options,
+                          .range = manifest.scan(),
+                          .thread_count = catalog.bases(0).partitions_size(),
+                          .on_chunk_written =
+                              [&](int partition, const wire::BaseChunk& chunk) {
+                                const std::scoped_lock lock(mutex);
+                                if (!catalog.bases(0).partitions(partition).has_outcomes())
+                                  record_counts[partition] = chunk.total_record_count();
+                                report_progress("saved");
+                              },
+                          .on_busy =
+                              [&] {
+                                const std::scoped_lock lock(mutex);
+                                report_progress("the cluster is busy; waiting after");
+                              }};
+  // The chunks of a lost snapshot are deleted meanwhile, because the new one does not wait for that.
+  std::future<Result<>> deletion = std::async(
+      std::launch::async, [&] { return delete_expired_objects(repository, repository.get_catalog()); });
+  Result<RepositoryBase> base = write_base(repository, catalog.bases(0), source, {});
+  if (Result<> deleted = deletion.get(); base && !deleted) return deleted;
+  const Result<bool> has_all_chunks =
+      base.and_then(std::bind_front(&Repository::has_all_chunks, &repository));
+  if (!has_all_chunks) return tl::unexpected(has_all_chunks.error());
+  if (!*has_all_chunks)
+    return make_error(ErrorCode::kDataLoss, "{} has lost a chunk of the backup", repository.get_location());
+  for (RepositoryBase::Partition& partition : *base->mutable_partitions()) {
+    partition.clear_page_token();
+    wire::BackupManifest::Partition& description = *manifest.add_partitions();
+    description.set_chunk_count(partition.chunk_count());
+    description.set_outcome_keyspace(partition.keyspace());
+    manifest.set_byte_count(manifest.byte_count() + partition.byte_count());
+    if (partition.has_outcomes())
+      manifest.set_outcome_count(manifest.outcome_count() + partition.record_count());
+  }
+  manifest.set_record_count(base->record_count());
+  manifest.set_chunk_count(count_base_chunks(*base));
+  manifest.set_is_complete(true);
+  base->set_version(manifest.snapshot_micros());
+  *catalog.mutable_bases(0) = std::move(*base);
+  catalog.clear_expired_bases();
+  return repository.write_catalog(catalog);
+}
+
+// Fails unless `repository` is unused, or holds an interrupted backup of `range` in the cluster.
+Result<> check_location(const Repository& repository, const std::string& cluster_id,
+                        const v1::ScanRequest& range) {
+  const auto refuse_location = [&](std::string_view state) {
+    return make_error(ErrorCode::kAlreadyExists, "{} {}; choose another location", repository.get_location(),
+                      state);
+  };
+  const wire::RepositoryCatalog& catalog = repository.get_catalog();
+  if (!catalog.repository_id().empty()) {
+    const v1::ScanRequest& scan = catalog.snapshot().scan();
+    if (!catalog.has_snapshot()) return refuse_location("holds a continuous backup");
+    if (catalog.snapshot().is_complete()) return refuse_location("holds a complete backup");
+    if (std::tie(catalog.cluster_id(), scan.prefix(), scan.start_key(), scan.end_key()) !=
+        std::tie(cluster_id, range.prefix(), range.start_key(), range.end_key()))
+      return refuse_location("holds part of a backup of another cluster or key range");
+    return {};
+  }
+  if (!repository.is_directory()) return {};
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(repository.get_location(), error)) {
+    const std::string name = entry.path().filename();
+    if (name != "lost+found" && !(name.starts_with("catalog.") && name.ends_with(".tmp")))
+      return refuse_location("is not empty, and holds no backup that can be continued");
+  }
+  // Another user's directory, or one on a file system without modes, stays as it is. The files are private
+  // too.
+  fs::permissions(repository.get_location(), fs::perms::owner_all, error);
+  return {};
+}
+
+Result<> read_snapshot_records(const Repository& repository, const KeyRange& range,
+                               const RestoreSource::RecordHandler& handle_record) {
+  BaseReader reader(repository, repository.get_catalog().bases(0), range);
+  v1::Record record;
+  for (std::string key = range.start;;) {
+    const Result<v1::Record*> stored = reader.seek_record(key);
+    if (!stored || *stored == nullptr || !range.contains((*stored)->key())) return stored.map([](auto*) {});
+    // The reader still needs the stored key.
+    key.assign((*stored)->key()).push_back('\0');
+    record.set_key((*stored)->key());
+    record.set_version((*stored)->version());
+    record.set_allocated_value((*stored)->release_value());
+    if (Result<> handled = handle_record(record); !handled) return handled;
+  }
+}
+
+}  // namespace
+
+Result<wire::BackupManifest> create_backup(const ClientFactory& create_client, CallOptions options,
+                                           Repository& repository, const v1::ScanRequest& range,
+                                           const BackupObserver& observer) {
+  const auto client = create_client();
+  if (!client) return tl::unexpected(client.error());
+  const auto routes = (*client)->get_routes(options);
+  if (!routes) return tl::unexpected(routes.error());
+  const Result<> checked = check_location(repository, routes->cluster_id(), range).and_then([&] {
+    return repository.check_store();
+  });
+  if (!checked) return tl::unexpected(checked.error());
+  const auto get_manifest = [&] { return repository.get_catalog().snapshot(); };
+  if (repository.get_catalog().has_snapshot()) {
+    observer.report_notice("resuming the interrupted backup");
+    const Result<> resumed = finish_snapshot(create_client, options, repository, observer);
+    if (resumed ||
+        (resumed.error().code != ErrorCode::kAborted && resumed.error().code != ErrorCode::kDataLoss))
+      return resumed.map(get_manifest);
+    observer.report_notice(
+        fmt::format("the interrupted backup cannot continue: {}; starting again with a new snapshot",
+                    resumed.error().message));
+  }
+  for (int snapshot_count = 1;; ++snapshot_count) {
+    const Result<> saved =
+        begin_snapshot(**client, options, repository, routes->cluster_id(), range, observer).and_then([&] {
+          return finish_snapshot(create_client, options, repository, observer);
+        });
+    if (saved || saved.error().code != ErrorCode::kAborted || snapshot_count == kMaxSnapshotCount)
+      return saved.map(get_manifest);
+    observer.report_notice("the cluster has lost the backup's snapshot; starting again with a new one");
+  }
+}
+
+Result<RestoreSource> open_snapshot_source(const Repository& repository, const v1::ScanRequest& selection) {
+  Result<RestoreSource> source = describe_backup(repository.get_catalog().snapshot(), selection);
+  if (!source) return source;
+  const KeyRange range = KeyRange::from_bounds(source->description)
+                             .intersect({std::string(kFirstRecordKey), std::string(kEndRecordKey)});
+  source->read_records = std::bind_front(read_snapshot_records, std::cref(repository), range);
+  source->read_outcomes = [&repository](const std::string& keyspace,
+                                        const RestoreSource::RecordHandler& handle_outcome) {
+    return read_snapshot_records(repository, KeyRange::from_prefix(get_outcome_prefix(keyspace)),
+                                 [&](v1::Record& outcome) {
+                                   outcome.set_key(unqualify_outcome_key(outcome.key()));
+                                   return handle_outcome(outcome);
+                                 });
+  };
+  return source;
+}
+
+}  // namespace twinstore
