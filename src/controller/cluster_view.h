@@ -42,7 +42,8 @@ struct DiskView {
   bool is_expected_back = false;
   // Up for long enough to take ownership back.
   bool is_stable = false;
-  // It or its node is slow, so it is on the commit path only where no other disk can replace it.
+  // It is slow or on trial, or its node is slow, so it is on the commit path only where no other disk can
+  // replace it.
   bool is_slow = false;
   // It is evicted because it is hung or slow.
   bool is_evicted_for_delay = false;

@@ -9,24 +9,14 @@ namespace twinstore {
 namespace {
 
 // journal/decisions/failure-detection.md explains these values.
-constexpr Duration kMinSlowLatency = 30ms;
-// An SSD that turns 100 times slower stays below kMinSlowLatency, so a larger factor has a lower floor.
-constexpr int kFastPeerLatencyFactor = 20;
-constexpr Duration kMinSlowFastLatency = 8ms;
-// A whole site is slow only above this latency, because a resync target is always somewhat slower.
-constexpr Duration kMinSlowSiteLatency = 250ms;
-constexpr Duration kSlowPeriod = 1s;
-// Requests pile up behind a disk far above the limit, so its period shrinks in proportion, down to this.
-constexpr Duration kMinSlowPeriod = 400ms;
-// Below kMinSlowPeriod, so that every verdict rests on peers that synced after the disk turned slow.
+// Only a disk with a later sync counts as being written.
 constexpr Duration kMaxPeerSyncAge = 300ms;
+static_assert(kMaxPeerSyncAge < kMinSlowDiskPeriod,
+              "a verdict rests on peers that synced after the disk turned slow");
 constexpr uint64_t kMinSlowSyncCount = 4;
-constexpr Duration kFirstVerdictPeriod = 15s;
-constexpr int kMaxSlowVerdictCount = 7;
 // Within this time every idle disk has been probed, so a peer without a stall is working.
 constexpr Duration kProbePeriod = 1s;
-// A hang lasts this many times the site's median latency, and as much again for each kHangUnitBytes written.
-constexpr int kHangLatencyFactor = 16;
+// A write may take as much longer for each such part of its size.
 constexpr uint64_t kHangUnitBytes = 256 << 10;
 // A stall this long is a hang if any peer works.
 constexpr Duration kMaxStall = 5s;
@@ -35,10 +25,6 @@ constexpr double kMinBytesPerSecond = 1e6;
 // A disk may take this many times as long as its work would take a peer. A single write varies more.
 constexpr int kMeanWorkFactor = 2;
 constexpr int kSingleWorkFactor = 4;
-// Several times what a hard disk takes for a full device queue.
-constexpr Duration kMinIoStall = 500ms;
-// One slow read is no hang: a device may reorder its queue, or retry a sector.
-constexpr Duration kIoStallPeriod = 2s;
 
 Duration get_stall(const DiskSample& sample) { return std::chrono::microseconds(sample.report->stall_us()); }
 
@@ -86,7 +72,7 @@ Duration get_hang_limit(const DiskSample& sample, const DiskSpeed& peer) {
   const uint32_t bytes = sample.report->stalled_bytes();
   const auto unit_count = static_cast<int64_t>(1 + bytes / kHangUnitBytes);
   const double seconds_per_byte = std::max(peer.seconds_per_byte, get_speed(sample).seconds_per_byte);
-  return std::max(std::min(kMaxStall, kHangLatencyFactor * unit_count * peer.latency),
+  return std::max(std::min(kMaxStall, kDiskWriteLimit.factor * unit_count * peer.latency),
                   get_transfer_limit(bytes, kSingleWorkFactor * seconds_per_byte));
 }
 
@@ -97,35 +83,13 @@ Duration get_busy_latency(const DiskSample& sample, const DiskSpeed& peer) {
          get_transfer_limit(sample.report->sync_bytes(), kMeanWorkFactor * peer.seconds_per_byte);
 }
 
-Duration get_slow_limit(const DiskSample& sample, const DiskSpeed& site, const DiskSpeed& remote,
-                        bool has_site_peer) {
-  const Duration cross_site_limit = remote.latency > 0ns
-                                        ? std::max({kMinSlowSiteLatency, kPeerDelayFactor * remote.latency,
-                                                    get_busy_latency(sample, remote)})
-                                        : Duration::max();
-  if (!has_site_peer) return cross_site_limit;
-  const Duration site_limit = std::min(std::max(kMinSlowLatency, kPeerDelayFactor * site.latency),
-                                       std::max(kMinSlowFastLatency, kFastPeerLatencyFactor * site.latency));
-  return std::min(std::max(site_limit, get_busy_latency(sample, site)), cross_site_limit);
-}
-
 // Whether the disk's log writes complete, and at least a third of the other disks have no stall.
 bool is_io_stalled_alone(const DiskSample& sample, const std::vector<DiskSample>& samples) {
-  if (get_stall(sample) >= kMinIoStall) return false;
+  if (get_stall(sample) >= kDiskReadLimit.floor) return false;
   const size_t working_count = std::ranges::count_if(samples, [](const DiskSample& peer) {
-    return std::max(get_stall(peer), get_io_stall(peer)) < kMinIoStall / 3;
+    return std::max(get_stall(peer), get_io_stall(peer)) < kDiskReadLimit.floor / 3;
   });
   return working_count > 0 && 3 * working_count >= samples.size() - 1;
-}
-
-// Returns whether `is_true` has held for `period`.
-bool update_condition(std::optional<Time>& since, bool is_true, Time now, Duration period) {
-  if (!is_true) {
-    since.reset();
-  } else if (!since) {
-    since = now;
-  }
-  return since && now - *since >= period;
 }
 
 }  // namespace
@@ -173,75 +137,63 @@ Duration DiskMonitor::get_excused_latency(const DiskSample& sample,
   // The node's other disks suffer the same pauses.
   return sibling_latencies.empty()
              ? pause_latency
-             : std::min(pause_latency, kPeerDelayFactor * select_lower_median(sibling_latencies));
+             : std::min(pause_latency, kDiskWriteLimit.factor * select_lower_median(sibling_latencies));
 }
 
-// The reported latency is a moving average that only syncs update, and an evicted disk gets none. So a
-// verdict needs recent syncs, and expires to let the disk show whether it has recovered.
-void DiskMonitor::update_slowness(DiskHistory& disk, const DiskSample& sample, Duration limit) {
+void DiskMonitor::start_backoff(DiskHistory& disk, Time now) {
+  disk.backoff.record_eviction(now);
+  disk.retry_time = now + disk.backoff.get_delay();
+  disk.slow_timer = {};
+  disk.read_timer = {};
+}
+
+// The reported latency is a moving average that only syncs update, so it counts only while the disk is
+// written.
+void DiskMonitor::assess_writes(DiskHistory& disk, const DiskSample& sample, Duration limit) const {
   const Duration latency = get_latency(sample);
   const Time now = sample.receive_time;
-  if (disk.is_slow) {
-    const Duration verdict_period = kFirstVerdictPeriod * (1 << (disk.slow_verdict_count - 1));
-    disk.is_slow =
-        (disk.is_io_stall_verdict || latency >= limit / 2) && now - disk.slow_verdict_time < verdict_period;
-    return;
+  disk.is_above_limit = latency >= limit && (has_recent_sync(sample) || get_stall(sample) >= limit);
+  if (disk.retry_time) {
+    const bool has_recovered = disk.has_slow_writes && latency < limit / 2;
+    if (!has_recovered && (now < *disk.retry_time || disk.is_above_limit)) return;
+    disk.retry_time.reset();
+    disk.backoff.record_return(now);
   }
-  if (latency < limit || latency < disk.slow_start_latency * 3 / 4) disk.slow_since.reset();
-  if (!disk.slow_since) {
+  if (!disk.slow_timer.is_running() || latency < disk.slow_start_latency * 3 / 4) {
+    disk.slow_timer = {};
     disk.slow_start_latency = latency;
     disk.slow_start_counter = disk.write_counter;
   }
-  const Duration period = std::max(kMinSlowPeriod, kSlowPeriod / std::max<int64_t>(1, latency / limit));
-  if (!update_condition(disk.slow_since, latency >= limit, now, period) ||
-      disk.write_counter - disk.slow_start_counter < kMinSlowSyncCount) {
-    return;
-  }
-  record_slow_verdict(disk, now);
+  const Duration period =
+      std::max(kMinSlowDiskPeriod, kSlowDiskPeriod / std::max<int64_t>(1, latency / limit));
+  disk.has_slow_writes = disk.slow_timer.add_sample(latency >= limit, now, period) &&
+                         disk.write_counter - disk.slow_start_counter >= kMinSlowSyncCount;
+  if (disk.has_slow_writes) start_backoff(disk, now);
 }
 
-void DiskMonitor::record_slow_verdict(DiskHistory& disk, Time now) {
-  const bool is_repeated =
-      now - disk.slow_verdict_time < kFirstVerdictPeriod * (4 << disk.slow_verdict_count);
-  disk.slow_verdict_count = is_repeated ? std::min(kMaxSlowVerdictCount, disk.slow_verdict_count + 1) : 1;
-  disk.slow_verdict_time = now;
-  disk.slow_since.reset();
-  disk.is_slow = true;
-  disk.is_io_stall_verdict = disk.is_io_hung;
-}
-
-// An evicted disk gets no reads, so the end of its stall shows no recovery. It counts as slow afterwards.
-void DiskMonitor::update_io_stall(DiskHistory& disk, const DiskSample& sample,
-                                  const std::vector<DiskSample>& samples, Duration extra_stall) {
-  if (disk.is_io_hung) {
-    disk.is_io_hung = get_io_stall(sample) >= kMinIoStall;
-    disk.slow_verdict_time = sample.receive_time;
+void DiskMonitor::assess_reads(DiskHistory& disk, const DiskSample& sample,
+                               const std::vector<DiskSample>& samples, Duration extra_stall) {
+  if (disk.has_hung_reads) {
+    disk.has_hung_reads = get_io_stall(sample) >= kDiskReadLimit.floor;
+    disk.retry_time = sample.receive_time + disk.backoff.get_delay();
     return;
   }
-  const Duration limit =
-      std::max({kMinIoStall, kHangLatencyFactor * get_latency(sample), kPauseFactor * sample.max_pause}) +
-      extra_stall;
-  const Duration elapsed = sample.receive_time - disk.receive_time;
-  if (get_io_stall(sample) < limit || !is_io_stalled_alone(sample, samples)) {
-    disk.io_stall_time = std::max(0ns, disk.io_stall_time - elapsed);
-    return;
-  }
-  // The node's process may have been paused during a long gap between its reports.
-  disk.io_stall_time += std::min(elapsed, kMinIoStall);
-  if (disk.io_stall_time < kIoStallPeriod) return;
-  disk.io_stall_time = {};
-  disk.is_io_hung = true;
-  record_slow_verdict(disk, sample.receive_time);
+  const Duration limit = kDiskReadLimit.get_limit(get_latency(sample), kPauseFactor * sample.max_pause);
+  const bool is_stalled = get_io_stall(sample) >= limit + extra_stall && is_io_stalled_alone(sample, samples);
+  disk.has_hung_reads = disk.read_timer.add_sample(is_stalled, sample.receive_time, kHungReadPeriod);
+  if (!disk.has_hung_reads) return;
+  disk.has_slow_writes = false;
+  start_backoff(disk, sample.receive_time);
 }
 
 // The disk's fastest probe is compared with its peers' slowest, so the first disk to measure a shared
 // slowdown is not slow. Probes continue after an eviction.
-void DiskMonitor::update_read_slowness(DiskHistory& disk, const DiskSample& sample, Duration site_latency) {
-  const Duration limit = std::max({kMinSlowLatency, kHangLatencyFactor * site_latency,
-                                   kPeerDelayFactor * get_latency(sample), kPauseFactor * sample.max_pause});
-  const std::chrono::microseconds latency(disk.has_slow_reads ? sample.report->max_read_latency_us()
-                                                              : sample.report->min_read_latency_us());
-  disk.has_slow_reads = latency >= limit;
+void DiskMonitor::assess_probes(DiskHistory& disk, const DiskSample& sample, Duration site_latency) {
+  const Duration limit =
+      kDiskProbeLimit.get_limit(std::max(site_latency, get_latency(sample)), kPauseFactor * sample.max_pause);
+  const std::chrono::microseconds latency(disk.has_slow_probes ? sample.report->max_read_latency_us()
+                                                               : sample.report->min_read_latency_us());
+  disk.has_slow_probes = latency >= limit;
 }
 
 void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration extra_stall) {
@@ -253,7 +205,6 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
     if (!is_first && sample.report->write_counter() != disk.write_counter)
       disk.progress_time = disk.receive_time;
     disk.write_counter = sample.report->write_counter();
-    update_io_stall(disk, sample, samples, extra_stall);
     disk.receive_time = sample.receive_time;
     if (has_recent_sync(sample)) site_speeds[sample.site].push_back(get_speed(sample));
     if (sample.report->max_read_latency_us() != 0)
@@ -269,21 +220,22 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
     const Duration excused_stall = std::min(kPauseFactor * sample.max_pause, timing_.suspicion_timeout);
     const Duration new_stall_limit = std::max(timing_.get_stall_timeout(), excused_stall) + extra_stall;
     const bool is_stalled =
-        get_stall(sample) >= (disk.is_hung ? timing_.get_stall_timeout() : new_stall_limit);
+        get_stall(sample) >= (disk.has_hung_write ? timing_.get_stall_timeout() : new_stall_limit);
     // A later report must confirm the stall: when a shared stall ends, some reports show that first.
-    const bool is_hang =
-        is_stalled && (disk.is_hung || (get_stall(sample) >= get_hang_limit(sample, medians[sample.site]) &&
-                                        is_stalled_alone(sample, samples)));
-    disk.is_hung =
-        update_condition(disk.hung_since, is_hang, sample.receive_time, timing_.heartbeat_interval * 4 / 5);
+    const bool is_hang = is_stalled && (disk.has_hung_write ||
+                                        (get_stall(sample) >= get_hang_limit(sample, medians[sample.site]) &&
+                                         is_stalled_alone(sample, samples)));
+    disk.has_hung_write =
+        disk.hang_timer.add_sample(is_hang, sample.receive_time, timing_.heartbeat_interval * 4 / 5);
 
-    // With no recent sync in its site, a disk has no peer to be compared with.
-    Duration limit = get_slow_limit(sample, medians[sample.site], medians[1 - sample.site],
-                                    !site_speeds[sample.site].empty());
-    if (!disk.is_slow && get_latency(sample) >= limit)
+    const DiskSpeed& peer = medians[sample.site];
+    Duration limit = kDiskWriteLimit.get_limit(peer.latency, get_busy_latency(sample, peer));
+    if (!disk.retry_time && get_latency(sample) >= limit)
       limit = std::max(limit, get_excused_latency(sample, samples));
-    update_slowness(disk, sample, limit);
-    update_read_slowness(disk, sample, read_medians[sample.site]);
+    // With no recent sync in its site, a disk has no peer to be compared with.
+    assess_writes(disk, sample, site_speeds[sample.site].empty() ? Duration::max() : limit);
+    assess_reads(disk, sample, samples, extra_stall);
+    assess_probes(disk, sample, read_medians[sample.site]);
   }
 }
 

@@ -6,6 +6,8 @@
 
 #include "common/ids.h"
 #include "common/timing.h"
+#include "controller/backoff.h"
+#include "controller/evidence_timer.h"
 #include "twinstore/wire/cluster.pb.h"
 
 namespace twinstore {
@@ -20,7 +22,7 @@ struct DiskSample {
   Duration max_pause{};
 };
 
-// Finds disks that are hung or slow relative to their peers. When all disks stall or slow down together
+// Finds disks that are hung or slow relative to their peers. When most disks of a site slow down together
 // it finds none (C13). Nor does it hold a disk's load, or the pauses of its node's process, against it.
 class DiskMonitor {
  public:
@@ -31,10 +33,14 @@ class DiskMonitor {
   void add_samples(const std::vector<DiskSample>& samples, Duration extra_stall);
 
   [[nodiscard]] bool is_hung(DiskId disk) const {
-    return disks_.at(disk).is_hung || disks_.at(disk).is_io_hung;
+    return disks_.at(disk).has_hung_write || disks_.at(disk).has_hung_reads;
   }
   [[nodiscard]] bool is_slow(DiskId disk) const {
-    return disks_.at(disk).is_slow || disks_.at(disk).has_slow_reads;
+    return disks_.at(disk).retry_time || disks_.at(disk).has_slow_probes;
+  }
+  // Whether the disk is slow, or its writes are above the limit and a verdict may follow.
+  [[nodiscard]] bool is_suspected(DiskId disk) const {
+    return is_slow(disk) || disks_.at(disk).is_above_limit;
   }
 
  private:
@@ -43,22 +49,20 @@ class DiskMonitor {
     Time receive_time{};
     // A sync finished after this time.
     Time progress_time = Time::min();
-    std::optional<Time> hung_since;
-    // The start of the run of samples with a high latency that is not falling.
-    std::optional<Time> slow_since;
+    ConditionTimer hang_timer;
+    // The run of samples with a high latency that is not falling.
+    ConditionTimer slow_timer;
     Duration slow_start_latency{};
     uint64_t slow_start_counter = 0;
-    // Each consecutive verdict doubles the time for which an idle disk still counts as slow.
-    int slow_verdict_count = 0;
-    Time slow_verdict_time{};
-    // The latest verdict is for `io_stall_us`, so a low sync latency does not end it.
-    bool is_io_stall_verdict = false;
-    // A leaky bucket: the time with a high `io_stall_us`, minus the time without.
-    Duration io_stall_time{};
-    bool is_io_hung = false;
-    bool is_hung = false;
-    bool is_slow = false;
-    bool has_slow_reads = false;
+    EvidenceTimer read_timer;
+    // An evicted disk gets no writes or reads that could clear it, so those verdicts last until this time.
+    std::optional<Time> retry_time;
+    Backoff backoff{kFirstSlowDiskBackoff};
+    bool is_above_limit = false;
+    bool has_hung_write = false;
+    bool has_hung_reads = false;
+    bool has_slow_writes = false;
+    bool has_slow_probes = false;
   };
 
   [[nodiscard]] bool is_stalled_alone(const DiskSample& sample, const std::vector<DiskSample>& samples) const;
@@ -67,13 +71,12 @@ class DiskMonitor {
   [[nodiscard]] Duration get_excused_latency(const DiskSample& sample,
                                              const std::vector<DiskSample>& samples) const;
 
-  static void record_slow_verdict(DiskHistory& disk, Time now);
-  // Call before `disk.receive_time` is updated.
-  static void update_io_stall(DiskHistory& disk, const DiskSample& sample,
-                              const std::vector<DiskSample>& samples, Duration extra_stall);
+  static void start_backoff(DiskHistory& disk, Time now);
+  static void assess_reads(DiskHistory& disk, const DiskSample& sample,
+                           const std::vector<DiskSample>& samples, Duration extra_stall);
   // `site_latency` is the median of the slowest recent read probes of the site's disks.
-  static void update_read_slowness(DiskHistory& disk, const DiskSample& sample, Duration site_latency);
-  static void update_slowness(DiskHistory& disk, const DiskSample& sample, Duration limit);
+  static void assess_probes(DiskHistory& disk, const DiskSample& sample, Duration site_latency);
+  void assess_writes(DiskHistory& disk, const DiskSample& sample, Duration limit) const;
 
   const Timing& timing_;
   std::map<DiskId, DiskHistory> disks_;

@@ -8,6 +8,20 @@
 
 namespace twinstore {
 
+// The time for which a condition has held in every sample.
+class ConditionTimer {
+ public:
+  // Returns whether that time has reached `period`.
+  bool add_sample(bool holds, Time now, Duration period) {
+    start_time_ = holds ? std::optional(start_time_.value_or(now)) : std::nullopt;
+    return start_time_ && now - *start_time_ >= period;
+  }
+  [[nodiscard]] bool is_running() const { return start_time_.has_value(); }
+
+ private:
+  std::optional<Time> start_time_;
+};
+
 // The time for which a condition has held, less the time for which it has not. Unlike an unbroken period, it
 // is neither reset by one good sample nor filled by occasional bad ones.
 class EvidenceTimer {

@@ -12,10 +12,8 @@
 namespace twinstore {
 namespace {
 
-constexpr Duration kBaseHoldTime = 250ms;
-constexpr int kMaxFlapCount = 7;
-// Each such period in service forgives one eviction.
-constexpr Duration kFlapDecayPeriod = 20s;
+constexpr std::string_view kHungDiskReason = "hung";
+constexpr std::string_view kFlappingDiskReason = "flapping";
 constexpr Duration kStablePeriod = 2s;
 constexpr double kStillFullFraction = 0.9;
 
@@ -101,7 +99,7 @@ void FailureDetector::assess_disk(const wire::DiskInfo& disk, const Reachability
   } else if (!is_open) {
     set_condition(DiskCondition::kDown, "not open");
   } else if (monitor_.is_hung(disk.id())) {
-    set_condition(DiskCondition::kDown, "hung");
+    set_condition(DiskCondition::kDown, kHungDiskReason);
     view.is_evicted_for_delay = true;
   } else if (!is_connected) {
     set_condition(DiskCondition::kCutOff, "its site is cut off");
@@ -132,31 +130,31 @@ void FailureDetector::detect_reset(const ClusterMap& map, const wire::DiskInfo& 
   }
 }
 
-void FailureDetector::apply_timers(const wire::DiskInfo& disk, Time now, DiskView& view) {
+void FailureDetector::delay_return(const wire::DiskInfo& disk, Time now, DiskView& view) {
   const bool is_up = disk.state() == wire::DISK_STATE_UP;
   DiskHistory& history =
       histories_.try_emplace(disk.id(), DiskHistory{.is_up = is_up, .change_time = now}).first->second;
-  if (history.is_up != is_up) {
-    if (!is_up && disk.state_reason() != kSuspendedSiteReason) {
-      const int64_t forgiven_count =
-          std::min<int64_t>((now - history.change_time) / kFlapDecayPeriod, history.flap_count);
-      history.flap_count = std::min(kMaxFlapCount, history.flap_count - static_cast<int>(forgiven_count) + 1);
-    }
-    history.is_up = is_up;
+  if (std::exchange(history.is_up, is_up) != is_up) {
     history.change_time = now;
+    if (is_up) {
+      history.backoff.record_return(now);
+    } else if (disk.state_reason() != kSuspendedSiteReason) {
+      history.backoff.record_eviction(now);
+    }
   }
-  if (view.condition != DiskCondition::kUp) {
-    history.working_since.reset();
-  } else if (!history.working_since) {
-    history.working_since = now;
-  }
-  const Duration hold_time = history.flap_count <= 1 ? 0ns : kBaseHoldTime * (1 << (history.flap_count - 2));
-  if (!is_up && history.working_since && now - *history.working_since < hold_time) {
+  const bool is_working = view.condition == DiskCondition::kUp;
+  const Duration delay = history.backoff.is_repeated() ? history.backoff.get_delay() : 0ns;
+  if (!history.backoff_timer.add_sample(is_working, now, delay) && is_working && !is_up) {
     TWINSTORE_PROBE("controller.damp_flapping_disk");
     view.condition = DiskCondition::kSuspect;
-    view.is_slow |= disk.state_reason() == kSlowDiskReason;
-    view.reason = disk.state_reason() == kSlowDiskReason ? kSlowDiskReason : "flapping";
+    view.reason = disk.state_reason() == kSlowDiskReason ? kSlowDiskReason : kFlappingDiskReason;
   }
+
+  const bool keeps_up = is_up && is_working && view.report != nullptr && !monitor_.is_suspected(disk.id());
+  if (history.trial_timer.add_sample(keeps_up, now, kDiskTrialPeriod)) history.needs_trial = false;
+  history.needs_trial |= std::ranges::count(std::array{kHungDiskReason, kSlowDiskReason, kFlappingDiskReason},
+                                            disk.state_reason()) > 0;
+  view.is_slow |= history.needs_trial;
 }
 
 void FailureDetector::apply_suspension(const ClusterMap& map, const wire::DiskInfo& disk, Time now,
@@ -220,11 +218,10 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
   const Reachability reachability = resolve_cuts(graph);
   for (const auto& [id, disk] : map.get_disks()) assess_disk(disk, reachability, view.disks[id]);
   suspect_full_disks(map, view);
-  view.slow_nodes = slow_nodes_.update_slow_nodes(map, reports, now);
-  view.slow_nodes_on_commit_path = slow_nodes_.list_slow_nodes_on_commit_path();
+  slow_nodes_.update_slow_nodes(map, reports, now, view);
   for (const auto& [id, disk] : map.get_disks()) {
     view.disks[id].is_slow |= view.slow_nodes.contains(disk.node());
-    apply_timers(disk, now, view.disks[id]);
+    delay_return(disk, now, view.disks[id]);
     detect_reset(map, disk, map.get_revision() + 1, view.disks[id]);
   }
   sites_.update_suspension(map, reports, now, view);

@@ -41,9 +41,11 @@ class FailureDetector {
   struct DiskHistory {
     bool is_up = false;
     Time change_time{};
-    // Recent evictions. Each one doubles the time for which the disk must work before it is used again.
-    int flap_count = 0;
-    std::optional<Time> working_since;
+    // It must keep up with the volumes' writes before it is on the commit path again.
+    bool needs_trial = false;
+    Backoff backoff{kFirstFlapBackoff};
+    ConditionTimer backoff_timer{};
+    ConditionTimer trial_timer{};
     // The last counter reported in the registered incarnation; more recent than the map's checkpoint.
     uint64_t write_counter = 0;
     Incarnation counter_incarnation = 0;
@@ -54,7 +56,8 @@ class FailureDetector {
   void assess_disk(const wire::DiskInfo& disk, const Reachability& reachability, DiskView& view) const;
   void detect_reset(const ClusterMap& map, const wire::DiskInfo& disk, Revision next_revision,
                     DiskView& view);
-  void apply_timers(const wire::DiskInfo& disk, Time now, DiskView& view);
+  // Keeps an evicted disk out for its backoff, and then off the commit path for its trial.
+  void delay_return(const wire::DiskInfo& disk, Time now, DiskView& view);
   void apply_suspension(const ClusterMap& map, const wire::DiskInfo& disk, Time now,
                         ClusterView& cluster) const;
 

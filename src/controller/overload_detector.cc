@@ -6,7 +6,6 @@
 namespace twinstore {
 namespace {
 
-constexpr Duration kOverloadDelay = 3s;
 constexpr Duration kMemoryPeriod = 15s;
 constexpr size_t kMinPairCount = 2;
 constexpr size_t kNodesPerPair = 16;
@@ -26,7 +25,7 @@ Duration OverloadDetector::update_eviction_delay(const ClusterMap& map, const Re
       // Neither process has just started, and the target has reported since. A lasting cut is real.
       const Time start_time = std::max(record.process_start_time, target_record->process_start_time);
       if (since - start_time > 5 * timing_.suspicion_timeout && target_record->receive_time > since &&
-          now - since < kOverloadDelay) {
+          now - since < kPersistentCutAge) {
         false_suspicions_[{reporter, target}] = now;
       }
     }
@@ -40,7 +39,7 @@ Duration OverloadDetector::update_eviction_delay(const ClusterMap& map, const Re
   }
   if (paired.size() / 2 < std::max(kMinPairCount, map.get_nodes().size() / kNodesPerPair)) return 0ns;
   TWINSTORE_PROBE("controller.delay_evictions");
-  return kOverloadDelay;
+  return kPersistentCutAge;
 }
 
 }  // namespace twinstore

@@ -9,9 +9,6 @@
 namespace twinstore {
 namespace {
 
-// With the suspicion timeout, this covers two TCP retransmission timeouts in a row.
-constexpr Duration kPartialCutAge = 1s;
-constexpr Duration kPersistentCutAge = 3s;
 // A node that has paused recently may be silent for this much longer. Its failure still costs under 1 s.
 constexpr Duration kMaxPauseAllowance = 200ms;
 // Fewer nodes can pause together by chance.

@@ -6,7 +6,6 @@
 #include "cluster/status.h"
 #include "common/check.h"
 #include "common/median.h"
-#include "controller/peer_comparison.h"
 #include "controller/reachability_graph.h"
 #include "controller/site_suspension.h"
 
@@ -83,7 +82,7 @@ std::array<std::optional<SiteMonitor::Blame>, 2> SiteMonitor::blame_storage(cons
     const Duration peer_delay = medians[1 - site];
     const Duration pause = get_median_pause(list_current_records(map, reports, now, site));
     if (delays[1 - site].empty() || peer_delay == Duration::max() ||
-        medians[site] <= get_delay_limit(peer_delay, kMinSiteDelay, pause)) {
+        medians[site] <= kSiteLimit.get_limit(peer_delay, kPauseFactor * pause)) {
       continue;
     }
     const bool are_evicted = medians[site] == Duration::max();
@@ -108,7 +107,8 @@ std::optional<SiteMonitor::Blame> SiteMonitor::blame_link(const ClusterMap& map,
   }
   const Duration delay = link_backlog_.get_maximum();
   const Duration peer_delay = site_backlog_.get_maximum();
-  if (delay <= get_delay_limit(peer_delay, kMinSiteDelay, get_median_pause(records))) return std::nullopt;
+  if (delay <= kSiteLimit.get_limit(peer_delay, kPauseFactor * get_median_pause(records)))
+    return std::nullopt;
   return Blame{Suspension::CAUSE_LINK, delay,
                fmt::format("writes waited {} ms for the link, against {} ms inside the sites", delay / 1ms,
                            peer_delay / 1ms)};
@@ -128,7 +128,8 @@ void SiteMonitor::follow_map(const ClusterMap& map, Time now) {
 }
 
 bool SiteMonitor::add_harm_sample(SiteId site, bool is_harmful, Time now) {
-  const bool is_relapse = stage_ == Stage::kTrial || backoffs_[site].has_returned_within(kSiteTrialPeriod, now);
+  const bool is_relapse =
+      stage_ == Stage::kTrial || backoffs_[site].has_returned_within(kSiteTrialPeriod, now);
   return harm_timers_[site].add_sample(is_harmful, now, is_relapse ? kRelapsePeriod : kSuspensionPeriod);
 }
 
@@ -160,7 +161,8 @@ void SiteMonitor::update_suspension(const ClusterMap& map, const ReportTable& re
       const bool is_harmful =
           blame && harm_time_ >= now - (blame->are_disks_evicted ? kSiteTrialPeriod : 0ns);
       if (add_harm_sample(site, is_harmful, now)) suspend_site(map, site, *blame, view);
-      // A queue that delays the heartbeats ends as a cut. The idle link would then let the site back in at once.
+      // A queue that delays the heartbeats ends as a cut. The idle link would then let the site back in at
+      // once.
       if (lasting_link_blame_.first >= now - kSuspensionPeriod && !has_working_storage(map, view, site))
         suspend_site(map, site, lasting_link_blame_.second, view);
     }

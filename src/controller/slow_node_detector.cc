@@ -9,14 +9,6 @@ namespace twinstore {
 namespace {
 
 // journal/decisions/slow-nodes.md explains these values.
-constexpr int kPeerRoundTripFactor = 4;
-// A smaller excess is within the scheduling noise of a shared machine, whatever the factor.
-constexpr Duration kMinExcess = 15ms;
-constexpr Duration kSlowPeriod = 1500ms;
-constexpr Duration kFirstReturnPeriod = 5s;
-constexpr int kMaxVerdictCount = 8;
-// Each such period in service forgives one verdict.
-constexpr Duration kVerdictDecayPeriod = 5min;
 // One node in this many may be slow, and one in a smaller site.
 constexpr size_t kNodesPerSlowNode = 8;
 // Above this, the other nodes have no room for a slow node's work, and would become slow in turn.
@@ -32,25 +24,7 @@ uint32_t select_descending(std::vector<const wire::NodeReport*> reports, size_t 
 
 }  // namespace
 
-void SlowNodeDetector::update_verdict(NodeHistory& node, bool is_contradicted, Time now) {
-  if (!is_contradicted) return node.contradiction_time.reset();
-  if (!node.contradiction_time) node.contradiction_time = now;
-  const Duration period = node.is_slow ? kFirstReturnPeriod * (1 << (node.verdict_count - 1)) : kSlowPeriod;
-  if (now - *node.contradiction_time < period) return;
-  node.contradiction_time.reset();
-  node.is_slow = !node.is_slow;
-  if (!node.is_slow) {
-    node.return_time = now;
-    return;
-  }
-  TWINSTORE_PROBE("controller.detect_slow_node");
-  const auto forgiven_count = static_cast<int>(
-      std::clamp<int64_t>((now - node.return_time) / kVerdictDecayPeriod, 0, node.verdict_count));
-  node.verdict_count = std::min(kMaxVerdictCount, node.verdict_count - forgiven_count + 1);
-}
-
-void SlowNodeDetector::assess_site(const std::vector<const wire::NodeReport*>& reports, size_t slow_count,
-                                   Time now) {
+void SlowNodeDetector::assess_site(const std::vector<const wire::NodeReport*>& reports, Time now) {
   // Two nodes share their only round trip within the site, so those across the link tell them apart.
   const auto get_round_trip_us =
       reports.size() > 2 ? &wire::NodeReport::site_round_trip_us : &wire::NodeReport::link_round_trip_us;
@@ -60,70 +34,56 @@ void SlowNodeDetector::assess_site(const std::vector<const wire::NodeReport*>& r
   // Every commit crosses the link, and so may the requests to the next owner.
   const Duration link_round_trip =
       select_descending(reports, median_rank, &wire::NodeReport::link_round_trip_us) * 1us;
-  const Duration excess_limit =
-      std::max({(kPeerRoundTripFactor - 1) * peer_round_trip, link_round_trip, kMinExcess});
-  const bool has_room =
+  const Duration limit =
+      kNodeLimit.get_limit(peer_round_trip, peer_round_trip + std::max(link_round_trip, kNodeLimit.floor));
+  const bool are_peers_idle =
       select_descending(reports, median_rank, &wire::NodeReport::loop_busy_percent) <= kMaxPeerBusyPercent;
+  size_t bypassed_count = std::ranges::count_if(
+      reports, [&](const wire::NodeReport* report) { return nodes_.at(report->node()).is_bypassed; });
   for (const wire::NodeReport* report : reports) {
     NodeHistory& node = nodes_.at(report->node());
-    const Duration excess = std::invoke(get_round_trip_us, report) * 1us - peer_round_trip;
-    if (node.is_slow) {
-      update_verdict(node, excess < excess_limit / 2, now);
-    } else {
-      update_verdict(node, excess > excess_limit && has_room && slow_count < max_slow_count, now);
-      slow_count += node.is_slow ? 1 : 0;
+    const Duration round_trip = std::invoke(get_round_trip_us, report) * 1us;
+    // A bypassed node still takes its volumes' writes, so its round trips show whether it keeps up with them.
+    const bool is_contradicted = node.is_slow ? 2 * round_trip < peer_round_trip + limit : round_trip > limit;
+    const Duration return_period = node.is_bypassed ? node.backoff.get_delay() : kFirstSlowNodeBackoff;
+    if (node.change_timer.add_sample(is_contradicted, now, node.is_slow ? return_period : kSlowNodePeriod)) {
+      node.change_timer = {};
+      node.is_slow = !node.is_slow;
+      if (std::exchange(node.is_bypassed, false)) node.backoff.record_return(now);
     }
-    NodeHistory& reported = commit_path_verdicts_.at(report->node());
-    if (node.is_slow) {
-      reported = {};
-    } else if (reported.is_slow) {
-      // This verdict moves nothing, so a repetition does not prolong it.
-      reported.verdict_count = 1;
-      update_verdict(reported, excess < excess_limit / 2, now);
-    } else {
-      update_verdict(reported, excess > excess_limit && (!has_room || slow_count >= max_slow_count), now);
+    const bool may_bypass = !node.is_bypassed && are_peers_idle && bypassed_count < max_slow_count;
+    if (node.bypass_timer.add_sample(may_bypass && round_trip > limit, now, kSlowNodePeriod)) {
+      TWINSTORE_PROBE("controller.detect_slow_node");
+      TWINSTORE_CHECK(node.is_slow);
+      node.is_bypassed = true;
+      node.backoff.record_eviction(now);
+      ++bypassed_count;
     }
   }
 }
 
-std::set<NodeId> SlowNodeDetector::update_slow_nodes(const ClusterMap& map, const ReportTable& reports,
-                                                     Time now) {
+void SlowNodeDetector::update_slow_nodes(const ClusterMap& map, const ReportTable& reports, Time now,
+                                         ClusterView& view) {
   std::array<std::vector<const wire::NodeReport*>, 2> site_reports;
-  std::array<size_t, 2> slow_counts{};
   for (const auto& [id, info] : map.get_nodes()) {
     // A controller that has just started takes over the verdicts in the map.
-    NodeHistory& node =
-        nodes_
-            .try_emplace(id, NodeHistory{.is_slow = info.is_slow(), .verdict_count = info.is_slow() ? 1 : 0})
-            .first->second;
-    NodeHistory& reported =
-        commit_path_verdicts_.try_emplace(id, NodeHistory{.is_slow = info.is_slow_on_commit_path()})
-            .first->second;
+    const NodeHistory recorded{.is_slow = info.is_slow() || info.is_slow_on_commit_path(),
+                               .is_bypassed = info.is_slow()};
+    NodeHistory& node = nodes_.try_emplace(id, recorded).first->second;
     const NodeRecord* record = reports.find_current_record(id, now);
-    if (record == nullptr || !record->report.has_site_round_trip_us()) {
-      node.contradiction_time.reset();
-      reported.contradiction_time.reset();
-      continue;
+    if (record != nullptr && record->report.has_site_round_trip_us()) {
+      site_reports[info.site()].push_back(&record->report);
+    } else {
+      node.change_timer = node.bypass_timer = {};
     }
-    site_reports[info.site()].push_back(&record->report);
-    slow_counts[info.site()] += node.is_slow ? 1 : 0;
   }
-  for (const SiteId site : {0U, 1U}) {
-    if (site_reports[site].size() > 1) assess_site(site_reports[site], slow_counts[site], now);
+  for (const std::vector<const wire::NodeReport*>& site : site_reports) {
+    if (site.size() > 1) assess_site(site, now);
   }
-  std::set<NodeId> slow_nodes;
   for (const auto& [id, info] : map.get_nodes()) {
-    if (nodes_.at(id).is_slow) slow_nodes.insert(id);
+    if (const NodeHistory& node = nodes_.at(id); node.is_slow)
+      (node.is_bypassed ? view.slow_nodes : view.slow_nodes_on_commit_path).insert(id);
   }
-  return slow_nodes;
-}
-
-std::set<NodeId> SlowNodeDetector::list_slow_nodes_on_commit_path() const {
-  std::set<NodeId> nodes;
-  for (const auto& [id, verdict] : commit_path_verdicts_) {
-    if (verdict.is_slow) nodes.insert(id);
-  }
-  return nodes;
 }
 
 }  // namespace twinstore

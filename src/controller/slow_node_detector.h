@@ -1,11 +1,12 @@
 #pragma once
 
 #include <map>
-#include <optional>
-#include <set>
 #include <vector>
 
 #include "cluster/cluster_map.h"
+#include "controller/backoff.h"
+#include "controller/cluster_view.h"
+#include "controller/evidence_timer.h"
 #include "controller/report_table.h"
 
 namespace twinstore {
@@ -14,27 +15,23 @@ namespace twinstore {
 // the network or the event loop delays them. A slow link and a uniform overload delay all nodes alike.
 class SlowNodeDetector {
  public:
-  // Call at least once per heartbeat interval. Returns the slow nodes.
-  std::set<NodeId> update_slow_nodes(const ClusterMap& map, const ReportTable& reports, Time now);
-  // As of that call, the nodes that are as slow, but whose work their peers cannot take.
-  [[nodiscard]] std::set<NodeId> list_slow_nodes_on_commit_path() const;
+  // Sets `view.slow_nodes` and `view.slow_nodes_on_commit_path`. Call at least once per heartbeat interval.
+  void update_slow_nodes(const ClusterMap& map, const ReportTable& reports, Time now, ClusterView& view);
 
  private:
   struct NodeHistory {
     bool is_slow = false;
-    // The start of the run of samples that contradict `is_slow`.
-    std::optional<Time> contradiction_time;
-    // Each recent verdict doubles the time for which the node must be fast before it returns.
-    int verdict_count = 0;
-    Time return_time{};
+    // It is slow, and its peers have taken its work.
+    bool is_bypassed = false;
+    // The run of samples that contradict `is_slow`, and of those that allow the bypass.
+    ConditionTimer change_timer{};
+    ConditionTimer bypass_timer{};
+    Backoff backoff{kFirstSlowNodeBackoff};
   };
 
-  void assess_site(const std::vector<const wire::NodeReport*>& reports, size_t slow_count, Time now);
-  static void update_verdict(NodeHistory& node, bool is_contradicted, Time now);
+  void assess_site(const std::vector<const wire::NodeReport*>& reports, Time now);
 
   std::map<NodeId, NodeHistory> nodes_;
-  // Verdicts that are only reported, for the nodes that `nodes_` does not call slow.
-  std::map<NodeId, NodeHistory> commit_path_verdicts_;
 };
 
 }  // namespace twinstore

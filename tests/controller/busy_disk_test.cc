@@ -73,11 +73,5 @@ TEST_F(BusyDiskTest, BacklogOfHundredTimesSlowerDiskDoesNotExcuseIt) {
   EXPECT_LT(wait_for_eviction(), 700ms);
 }
 
-TEST_F(BusyDiskTest, SlowSiteIsComparedWithTheOtherSite) {
-  start_equal_disks(1ms);
-  for (DiskId disk = 1; disk <= 8; ++disk) cluster->disks[disk].set_sync_latency_us(400'000);
-  EXPECT_LT(wait_for_eviction(), 1500ms);
-}
-
 }  // namespace
 }  // namespace twinstore

@@ -1,6 +1,7 @@
 // A site whose storage or link degrades serves counters no worse than one that has failed.
 #include "cluster/site_condition.h"
 #include "controller/controller.h"
+#include "sim/fault_injector.h"
 #include "tests/sim/scenario_test.h"
 
 namespace twinstore::sim {
@@ -133,7 +134,7 @@ TEST_P(DiskLatencySweep, CountersAreServed) {
   const Duration latency = GetParam() * 1ms;
   update_disks(kNorth, [&](Disk& disk) { disk.slow_down(latency); });
   std::optional<Suspension::Cause> cause;
-  if (latency < kMinSiteDelay) cause = Suspension::CAUSE_UNSPECIFIED;
+  if (latency < kSiteLimit.floor) cause = Suspension::CAUSE_UNSPECIFIED;
   if (latency > kLateCommitLatency / 2) cause = Suspension::CAUSE_STORAGE;
   const Totals totals = expect_service_and_recovery(cause);
   EXPECT_LE(kCommitsPerLateCommit * totals.late_count, totals.commit_count);
@@ -153,6 +154,22 @@ TEST_P(DiskThroughputSweep, CountersAreServed) {
 }
 
 INSTANTIATE_TEST_SUITE_P(PercentOfWriteRate, DiskThroughputSweep, testing::Values(1000, 150, 90, 60, 10),
+                         testing::PrintToStringParamName());
+
+using SlowDiskCountSweep = SickSiteSweep;
+
+// Up to half of a site's disks are judged one by one, and never suspend it.
+TEST_P(SlowDiskCountSweep, CountersAreServed) {
+  for (int disk = 1; disk <= GetParam(); ++disk) {
+    get_cluster().get_disk(disk).slow_down(disk % 2 == 0 ? 0ms : 220ms);
+    get_cluster().get_disk(disk).limit_throughput(kDiskBytesPerSecond / 2);
+  }
+  const Totals totals = expect_service_and_recovery(
+      GetParam() <= 2 ? std::optional(Suspension::CAUSE_UNSPECIFIED) : std::nullopt);
+  EXPECT_LE(kCommitsPerLateCommit * totals.late_count, totals.commit_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Count, SlowDiskCountSweep, testing::Values(1, 2, 3),
                          testing::PrintToStringParamName());
 
 using FailedDiskSweep = SickSiteSweep;
@@ -201,6 +218,24 @@ TEST_F(SlowLinkTest, BurstsAboveTheLinkRateEvictASiteOnce) {
   EXPECT_EQ(std::ranges::count(events, "MIRRORING_RESUMED", &wire::Event::code), 0);
   EXPECT_TRUE(get_cluster().get_map().get_settings().has_mirroring_suspension());
   get_network().set_link_rate(NetworkOptions().link_bytes_per_second);
+}
+
+TEST_F(SickSiteTest, SlowDiskRejoinsNoCommitLogUntilItKeepsUp) {
+  start_sites();
+  const ClusterMap& map = get_cluster().get_map();
+  const auto is_in_commit_log = [&] {
+    return std::ranges::any_of(map.get_commit_logs(), [](const auto& entry) {
+      return find_member(entry.second.config(), 1) != nullptr;
+    });
+  };
+  const auto is_up = [&] { return map.get_disk(1).state() == wire::DISK_STATE_UP; };
+  get_cluster().get_disk(1).slow_down(40ms);
+  ASSERT_TRUE(wait_until([&] { return !is_up() && !is_in_commit_log(); }));
+  ASSERT_TRUE(wait_until(is_up));
+  EXPECT_TRUE(wait_until([&] { return !is_up() || is_in_commit_log(); }));
+  EXPECT_FALSE(is_in_commit_log());
+  get_cluster().get_disk(1).heal();
+  EXPECT_TRUE(get_cluster().get_world().run_until(is_in_commit_log, kRecoveryTimeout));
 }
 
 TEST_F(SickSiteTest, StatusAndEventsNameTheCause) {
@@ -280,6 +315,36 @@ TEST_F(SickSiteTest, OperatorSuspendsAndResumesMirroring) {
   });
   EXPECT_EQ(totals.failed_count, 0);
 }
+
+class SuspensionUnderFaults : public SickSiteTest, public testing::WithParamInterface<int> {
+ protected:
+  std::optional<FaultInjector> injector;
+};
+
+// Suspensions, trials and returns overlap the simulator's random faults, with its invariants and history
+// check.
+TEST_P(SuspensionUnderFaults, NoAnswerIsWrong) {
+  start_cluster(
+      {.seed = static_cast<uint64_t>(GetParam()), .copies_per_site = GetParam() % 2 == 0 ? 1U : 2U});
+  start_workload();
+  Random& random = get_cluster().get_world().get_random();
+  injector.emplace(get_cluster(), FaultOptions{.interval = 3s});
+  const std::string site = random.draw_chance(0.5) ? "north" : "south";
+  for (int round = 0; round < 3; ++round) {
+    // The faults may make the controllers refuse or miss a request.
+    std::ignore = set_suspended(site, true);
+    run_for(random.draw_duration(0s, 2s));
+    std::ignore = set_suspended(site, false, random.draw_chance(0.2));
+    run_for(random.draw_duration(0s, kSiteTrialPeriod * 3 / 2));
+  }
+  injector->stop();
+  get_scenario().heal_cluster();
+  std::ignore = get_scenario().require_by_polling(
+      "the site is not resumed", [&] { return set_suspended(site, false).has_value(); }, kRecoveryTimeout);
+  if (injector->may_have_lost_data()) end_without_recovery();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SuspensionUnderFaults, testing::Range(0, 8));
 
 }  // namespace
 }  // namespace twinstore::sim
