@@ -34,3 +34,16 @@ A command with `--key-file` refuses a backup without a key. Otherwise whoever ca
 
 The directory lock is gone, because S3 has none. Two runs of one range continue the same snapshot, and conditional writes settle each chunk. A new snapshot gets a new base name,
 and the former chunks are deleted only after the catalog names them as expired, so one run cannot delete what another has completed.
+
+## Numbers
+
+100,000 JSON records, 187 MB, from a lab of four nodes on the same four CPUs of a busy machine, into memory. The programs alternated.
+
+| | Wall time (s) | CPU time of the command (s) | Size |
+|---|---|---|---|
+| Format 3 (160e5a6) | 1.84, 1.88, 1.70 | 1.25, 1.27, 1.15 | 179 MiB |
+| Repository, with a key | 2.11, 1.89, 1.96 | 2.42, 2.20, 2.18 | 64 MiB |
+
+Compression, encryption and reading back nearly double the command's CPU time, and add about 10% to the wall time. The size depends on the data.
+
+The review expected 400 fewer lines. The shared writer did replace the old one and its file code, but opening the snapshots, resuming and reading remain, so the source is about as long as before.

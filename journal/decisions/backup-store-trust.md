@@ -76,12 +76,25 @@ It found three mistakes in this design, within its first 60 seeds:
 2. After two failed writes of the catalog and a restart, the skip was in neither the catalog nor the last segment, and the status named an unrestorable moment. A skip that a start finds is now stored before the next segment.
 3. When a new feed followed unreadable segments, `list` included them until the next pass. They are now recorded as damaged at once.
 
-It does not cover a rollback of the cluster, the scans of a base, S3's HTTP layer, or damage to the catalog. Process tests cover the first three.
+Eight rules were then removed one at a time:
+
+| Removed | Caught by |
+|---|---|
+| Reading an object back; the default restore's check for later segments; markers | The model, at seed 0 |
+| The passes before an expiry; storing a skip before the next segment | The model, at seeds 9 and 10 |
+| The pass over the end of the retention period (B64) | The model, at seed 33, and only after it had learned to damage recent segments |
+| Confirming a listing by a read | `EmptyListingsChangeNothing`. The model misses it: a wrong listing then loses nothing, and only fails a restore. |
+| Checking the segment that a binary search has selected | `TruncatedReplyDuringTheSearchDoesNotEndATimelineBeforeItsMoment`. The former code lacked this check, so one truncated reply could make `restore --at` omit changes. |
+
+A process test found a fourth mistake: after the newest base had lost its segments, no moment counted as restorable, so a full directory was never freed.
+
+The model does not cover a rollback of the cluster, the scans of a base, S3's HTTP layer, or damage to the catalog. Process tests cover the first three.
 
 ## Costs and remainders
 
 - Each segment costs a second `PUT`, for the catalog, and two reads. A versioned bucket needs a rule that expires old versions.
 - If lost segments reach back into a complete base, there is now a gap until the next base. Before, that base was discarded, and an earlier one continued.
-- The catalog has one copy.
+- Writing the catalog every 2 s exposes it to a store that loses recent writes, and it is the one object that all others need. `spare-catalog` is written only when the bases or skips change.
+  An operator copies it: an automatic fallback would turn one wrong reply into an older state.
 - No design can tell a store that consistently shows an earlier state from an older backup, without a second store.
 - If the store hides intact segments at a start, and the feed then expires before it has repeated them, their moments are not listed, although the objects remain.

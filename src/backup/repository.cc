@@ -16,6 +16,7 @@ namespace twinstore {
 namespace {
 
 constexpr const char* kCatalogName = "catalog";
+constexpr const char* kSpareCatalogName = "spare-catalog";
 constexpr const char* kSegmentPrefix = "changes-";
 constexpr const char* kMarkerPrefix = "restore-";
 constexpr std::string_view kS3Scheme = "s3://";
@@ -112,6 +113,8 @@ Result<Repository> Repository::open(const std::string& location, const std::file
   return open(location, std::move(*store), std::move(*cipher)).map_error([&](Error error) {
     if (error.code == ErrorCode::kDataLoss && key_file.empty())
       error.message += "; an encrypted backup needs --key-file";
+    if (error.code == ErrorCode::kDataLoss)
+      error.message += fmt::format(". If the key is right, copy {} over it", kSpareCatalogName);
     return error;
   });
 }
@@ -248,10 +251,29 @@ Result<> Repository::write_catalog(wire::RepositoryCatalog catalog) {
       return check_stored_object(*pinned.store, kCatalogName, object);
     });
   });
-  if (replaced) return load_catalog(std::move(object));
+  if (replaced) return load_catalog(std::move(object)).map([&] { update_spare_catalog(); });
   if (replaced.error().code == ErrorCode::kAborted || replaced.error().code == ErrorCode::kNotFound)
     replaced.error().code = ErrorCode::kUnavailable;
   return replaced;
+}
+
+// The catalog is replaced after each segment, so a store that loses recent writes is likely to damage it. The
+// spare changes only with what no reader can find without it. Nothing reads it, because a wrong reply would
+// then select an older state. A failure is repeated with the next write.
+void Repository::update_spare_catalog() {
+  std::vector<uint64_t> layout;
+  for (const RepositoryBase& base : catalog_.bases())
+    layout.insert(layout.end(), {base.first_segment(), base.version()});
+  for (const wire::SegmentSkip& skip : catalog_.skips()) layout.push_back(skip.end());
+  if (layout == spare_layout_) return;
+  const Result<> written = pin_store().and_then([&](const PinnedStore& pinned) {
+    ObjectStore& store = *pinned.store;
+    const Result<std::string> stored = store.read_object(kSpareCatalogName);
+    return (stored ? store.replace_object(kSpareCatalogName, *stored, catalog_object_)
+                   : store.create_object(kSpareCatalogName, catalog_object_))
+        .and_then([&] { return check_stored_object(store, kSpareCatalogName, catalog_object_); });
+  });
+  if (written) spare_layout_ = std::move(layout);
 }
 
 Result<std::vector<std::string>> Repository::list_names(const std::string& prefix,

@@ -29,7 +29,7 @@ struct RestoreMarker {
 //
 // The store is not trusted. An object counts as written once it has been read back, and as missing once two
 // reads have not found it; a listing only saves reads of the objects that it has. No object but the catalog
-// is ever replaced.
+// and its spare is ever replaced.
 //
 // Every write first checks that the location still holds this backup. It fails with kUnavailable while the
 // location holds none, and with kFailedPrecondition if it holds another.
@@ -113,6 +113,7 @@ class Repository {
   [[nodiscard]] Result<bool> has_object(const std::string& name) const;
   [[nodiscard]] Result<PinnedStore> pin_store() const;
   Result<> load_catalog(std::string object);
+  void update_spare_catalog();
   [[nodiscard]] Result<> create_message(const std::string& name,
                                         const google::protobuf::Message& message) const;
   // The result is sorted.
@@ -132,6 +133,8 @@ class Repository {
   wire::RepositoryCatalog catalog_;
   // `catalog_` as it is stored.
   std::string catalog_object_;
+  // The bases and skips of the spare catalog, if this object has written it.
+  std::vector<uint64_t> spare_layout_;
   bool accepts_unchecked_bases_ = false;
 };
 

@@ -25,6 +25,9 @@ struct StoreState {
   uint64_t fault_percent = 0;
   // While it is set, listings and reads deny the objects from this name on that start with "changes-".
   std::string first_hidden_segment;
+  bool has_empty_listings = false;
+  // By name, the reads to answer correctly, and then the reads to truncate.
+  std::map<std::string, std::pair<int, int>> truncated_reads;
   // Writes fail as in a full directory, until an object is removed.
   bool is_full = false;
   uint64_t removal_count = 0;
@@ -58,6 +61,7 @@ class FaultyStore final : public ObjectStore {
     }
     const uint64_t fault = draw_fault("list " + prefix);
     state_.after_listing(prefix);
+    if (state_.has_empty_listings) names.clear();
     if (fault == 0) return names;
     // A listing is the only way to find a marker, so the store may fail it, but not omit one.
     if (fault % 4 == 0 || names.empty() || prefix == "restore-") return make_outage();
@@ -75,7 +79,9 @@ class FaultyStore final : public ObjectStore {
     if (fault % 5 == 1) return make_outage();
     if (fault % 5 == 2 || object == state_.objects.end() || is_hidden(name))
       return make_error(ErrorCode::kNotFound, "{} does not exist", name);
-    if (fault % 5 == 3) return object->second.substr(0, object->second.size() / 2);
+    auto& [correct_count, truncated_count] = state_.truncated_reads[name];
+    const bool is_truncated = correct_count-- <= 0 && truncated_count-- > 0;
+    if (fault % 5 == 3 || is_truncated) return object->second.substr(0, object->second.size() / 2);
     if (fault % 5 == 4) {
       const auto previous = state_.previous_objects.find(name);
       return previous == state_.previous_objects.end() ? state_.objects.begin()->second : previous->second;

@@ -23,6 +23,12 @@ class RepositoryTest : public testing::Test {
 
   Repository open_repository() { return Repository::open(location_, key_file_).value(); }
 
+  static Repository open_in_memory(StoreState& state) {
+    return Repository::open("memory", std::make_unique<FaultyStore>(state, true),
+                            ObjectCipher::make_keyless())
+        .value();
+  }
+
   Repository create_repository() {
     Repository repository = open_repository();
     EXPECT_TRUE(repository.write_catalog({}));
@@ -266,6 +272,67 @@ TEST_F(RepositoryTest, LossOfTheNewestSegmentsDoesNotMakeAnOlderMomentTheDefault
   ASSERT_TRUE(repository.remove_segment(3));
   EXPECT_FALSE(is_restorable(open_repository(), std::nullopt));
   EXPECT_FALSE(verify_repository(repository));
+}
+
+TEST_F(RepositoryTest, SpareCatalogRestoresTheNewestMomentAndLetsTheFollowerContinue) {
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1));
+  add_segments(repository, 0, 4);
+  const auto append_segment = [&](Repository& target, Timestamp version) {
+    RepositoryWriter writer(target, make_options(24h), ignore_notice);
+    wire::ChangeSegment segment = writer.resume().value();
+    segment.set_complete_version(version);
+    return writer.append_segment(segment);
+  };
+  truncate_segment(3);
+  ASSERT_TRUE(append_segment(repository, 4) && append_segment(repository, 5));
+  const auto spare_time = fs::last_write_time(location_ / "spare-catalog");
+  ASSERT_TRUE(append_segment(repository, 6));
+  EXPECT_EQ(fs::last_write_time(location_ / "spare-catalog"), spare_time);
+
+  fs::resize_file(location_ / "catalog", 0);
+  EXPECT_THAT(Repository::open(location_, key_file_).error().message,
+              testing::HasSubstr("copy spare-catalog"));
+  fs::copy_file(location_ / "spare-catalog", location_ / "catalog", fs::copy_options::overwrite_existing);
+  Repository recovered = open_repository();
+  EXPECT_EQ(open_moment_source(recovered, std::nullopt, {}, directory_.get_path())
+                .value()
+                .description.source_version(),
+            6);
+  ASSERT_TRUE(append_segment(repository, 7));
+  EXPECT_EQ(list_intact_timelines(open_repository()).value().back().last_version, 7);
+}
+
+TEST_F(RepositoryTest, EmptyListingsChangeNothing) {
+  StoreState state;
+  Repository repository = open_in_memory(state);
+  ASSERT_TRUE(repository.write_catalog({}) && add_base(repository, 1) && add_base(repository, 4));
+  add_segments(repository, 0, 7);
+  state.has_empty_listings = true;
+  const MaintenancePlan plan = run_maintenance(repository, 24h);
+  EXPECT_EQ(plan.restorable_version, 6);
+  EXPECT_EQ(plan.damaged_object_count, 0);
+  EXPECT_EQ(list_intact_timelines(repository).value().back().last_version, 6);
+  EXPECT_EQ(open_moment_source(repository, std::nullopt, {}, directory_.get_path())
+                .value()
+                .description.source_version(),
+            6);
+  EXPECT_EQ(state.removal_count, 0);
+}
+
+TEST_F(RepositoryTest, TruncatedReplyDuringTheSearchDoesNotEndATimelineBeforeItsMoment) {
+  StoreState state;
+  Repository repository = open_in_memory(state);
+  ASSERT_TRUE(repository.write_catalog({}) && add_base(repository, 1));
+  add_segments(repository, 0, 9);
+  for (int case_index = 0; case_index < 8 * 8 * 3; ++case_index) {
+    const Timestamp version = 1 + case_index % 8;
+    state.truncated_reads = {
+        {fmt::format("changes-000000/{:010}", 1 + case_index / 8 % 8), {case_index / 64, 2}}};
+    // Segment `version` has the moment's last changes.
+    if (const Result<Timeline> timeline = find_timeline(repository, version))
+      EXPECT_GT(timeline->segment_end, version);
+  }
 }
 
 TEST_F(RepositoryTest, SegmentsWithoutACatalogAreNotTakenOver) {
@@ -519,12 +586,7 @@ TEST_F(RepositoryTest, ExpiryIsRevertedForAMarkerThatAppearedAfterTheDecision) {
   uint64_t reverted_count = 0;
   for (uint64_t listing_count = 1; listing_count < 12; ++listing_count) {
     StoreState state;
-    const auto open_in_memory = [&] {
-      return Repository::open("memory", std::make_unique<FaultyStore>(state, true),
-                              ObjectCipher::make_keyless())
-          .value();
-    };
-    Repository repository = open_in_memory();
+    Repository repository = open_in_memory(state);
     ASSERT_TRUE(repository.write_catalog({}) && add_base(repository, 1) && add_base(repository, 4));
     add_segments(repository, 0, 7);
     const std::string catalog = state.objects.at("catalog");
@@ -535,7 +597,7 @@ TEST_F(RepositoryTest, ExpiryIsRevertedForAMarkerThatAppearedAfterTheDecision) {
         has_marker = state.objects.emplace("restore-2-6", "").second;
     };
     run_maintenance(repository, 0us);
-    EXPECT_EQ(find_timeline(open_in_memory(), 2).has_value(), has_marker) << listing_count;
+    EXPECT_EQ(find_timeline(open_in_memory(state), 2).has_value(), has_marker) << listing_count;
     reverted_count += has_marker && state.objects.at("catalog") != catalog ? 1 : 0;
   }
   EXPECT_EQ(reverted_count, 1);

@@ -108,6 +108,8 @@ class BackupModel {
         oldest_token_ = changes_.size() + 1;
         return;
       case 3:
+      case 8:
+      case 9:
         return damage_object();
       case 4:
         stop_follower();
@@ -137,9 +139,12 @@ class BackupModel {
     if (is_expiring(open_repository(false)->get_catalog()) ||
         (writer_ && is_expiring(writer_->get_catalog())))
       return;
+    // Damage to a recent segment shortens the retention period, which then starts earlier.
     const auto object =
-        std::next(state_.objects.begin(), static_cast<ptrdiff_t>(draw_number(state_.objects.size())));
-    if (object->first.find('/') == std::string::npos) return;
+        draw_number(2) == 0
+            ? state_.objects.find(fmt::format("changes-000000/{:010}", segment_end_ - draw_number(8)))
+            : std::next(state_.objects.begin(), static_cast<ptrdiff_t>(draw_number(state_.objects.size())));
+    if (object == state_.objects.end() || object->first.find('/') == std::string::npos) return;
     if (draw_number(2) == 0) {
       object->second.back() ^= 1;
     } else {
@@ -383,7 +388,7 @@ class BackupModel {
 TEST(StoreFaultModelTest, RestorableMomentsRestoreExactlyAndRetainedOnesStay) {
   const char* selection = std::getenv("TWINSTORE_MODEL_SEEDS");  // NOLINT(concurrency-mt-unsafe)
   const std::pair<std::string, std::string> bounds =
-      absl::StrSplit(selection == nullptr ? "0-24" : selection, '-');
+      absl::StrSplit(selection == nullptr ? "0-40" : selection, '-');
   Coverage coverage;
   for (uint64_t seed = std::stoull(bounds.first); seed < std::stoull(bounds.second) && !HasFailure();
        ++seed) {
