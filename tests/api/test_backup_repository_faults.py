@@ -35,6 +35,7 @@ class RepositoryFaultTest(BackupTestCase):
         key = f"north/{name}/license"
         self.client.commit([Put(key, "valid")])
         first_segments = self.write_three_bases(name)
+        [(first_version, _)] = self.list_periods(name)
         self.remove_segments(name, get_first_index(first_segments))
         version = self.client.commit([Put(key, "revoked")]).version
         follower = self.start_follower(f"{name} north/{name}/ --name {name}")
@@ -44,7 +45,10 @@ class RepositoryFaultTest(BackupTestCase):
         self.assertLessEqual(
             set(first_segments[:2]), {int(path.name[5:]) for path in self.directory.glob(f"{name}/base-*")}
         )
-        self.run_backup(f"verify {name}", exit_code=int(loses_moments))
+        has_gap = [first for first, _ in self.list_periods(name)] != [first_version]
+        # The follower may have completed the third base just before it was stopped, which also leaves a gap.
+        self.assertTrue(has_gap or not loses_moments)
+        self.run_backup(f"verify {name}", exit_code=int(has_gap))
         self.run_backup(f"restore {name} --into south")
         self.assertEqual(self.scan_values(f"south/{name}/"), {f"south/{name}/license": "revoked"})
 
