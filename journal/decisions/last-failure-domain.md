@@ -38,4 +38,6 @@ The floor needs one revision of the map, as backups already did (N31). Without a
 ## Tests
 
 `LastDomainWriteTest` runs each case for a new owner and for one that stays. `LastDomainLoadTest` fails three of four disks among writes, restarts or replaces the last, and checks each change of the feed.
-Four planted bugs remove the new rules.
+It passed 1,499 seeds, of which 20 are in the suite. Four planted bugs remove the new rules.
+Once, on real processes, `backup follow` ran through the loss of a site and then of a node, 0.2 s after a commit. Its restore into another cluster had that commit.
+No test covers a log that commits a further record of the volume after the owner has collected them, which makes the owner collect again.

@@ -39,5 +39,6 @@ and its own disks are under 70% full. Otherwise they expire within the usual 65 
 
 ## Tests
 
-`SnapshotTransferTest` compares the pages after each step of two rolling restarts, and of draining every node, among puts, adds and deletes. `IsolatedScanTest` covers the cut, the rebuild and the expiry.
+`SnapshotTransferTest` compares the pages after each step of two rolling restarts, and of draining every node, among puts, adds and deletes. `IsolatedScanTest` covers the cut, a rebuild, filling disks and the expiry.
 `tests/regression/rolling_restart_aborts_scan.py` overwrites the records between restarts of real processes.
+Once, on four real nodes, `backup create` of 180 MB was paused through each node's restart while 1,792 of its 3,000 records were overwritten. It did not start again, and its restore brought back the old values.

@@ -87,6 +87,16 @@ TEST_P(IsolatedScanTest, SnapshotGivesWayToARebuild) {
   EXPECT_EQ(last_page.error().code, ErrorCode::kAborted);
 }
 
+TEST_P(IsolatedScanTest, SnapshotGivesWayOnFillingDisks) {
+  cut_power(get_cluster().list_peers(kNorth));
+  for (const DiskId disk : get_cluster().list_nodes(kSouth))
+    get_cluster().get_disk(disk).set_used_percent(72);
+  run_for(70s);
+  const auto last_page = read_page();
+  ASSERT_FALSE(last_page);
+  EXPECT_EQ(last_page.error().code, ErrorCode::kAborted);
+}
+
 TEST_P(IsolatedScanTest, SnapshotExpiresOnceTheSitesAreConnected) {
   get_scenario().heal_cluster();
   run_for(80s);
