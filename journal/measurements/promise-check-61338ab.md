@@ -16,7 +16,7 @@ transaction names. The simulator test ran on c250286.
 
 `HostedCommitLog::answer_pending_writes` withheld only whole-volume answers while the log might lack a recoverable record. That suffices for puts and deletes,
 which change the version, and not for adds (C8). The window lasts one map revision, or as long as the controllers have no quorum; the test holds the report back.
-160e5a6 has the same condition. The proposed fix withholds reads too, at least of integer records. This check did not test it.
+160e5a6 has the same condition. It is [fixed](../bugs/bug-L17-recovered-add-keeps-version.md); this check did not test the fix.
 
 ## Method
 

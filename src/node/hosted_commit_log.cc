@@ -46,6 +46,7 @@ void HostedCommitLog::answer_pending_writes(NodeId sender, const wire::PendingWr
   if (get_node().in_flight.contains(reply_id)) return;
   wire::PeerMessage message;
   *message.mutable_pending_writes_reply() = get_pending_writes().find_records(request);
+  message.mutable_pending_writes_reply()->set_may_lack_records(mirror->may_lack_recoverable_records());
   get_node().in_flight.send_once(reply_id, Lane::kData, std::move(message));
 }
 

@@ -31,8 +31,11 @@ ReadOnlyOwner::ReadOnlyOwner(const NodeContext& node, HybridClock& clock, Applie
                        add_unapplied_commit(parse_stored<wire::Commit>(message));
                    });
   }
-  owner_.confirm_records =
-      std::bind_front(&ReadOnlyOwner::confirm_keys, this, std::vector{hash_volume(owner_.volume)});
+  owner_.confirm_records = [this](std::function<void(bool)> done) {
+    confirm_keys({hash_volume(owner_.volume)}, [done = std::move(done)](Confirmation confirmation) {
+      done(confirmation == Confirmation::kCurrent);
+    });
+  };
   owner_.find_pending_commits = [this](Timestamp /*timestamp*/) { return find_pending_commits(); };
   if (can_serve_) start_read(collection_id_, {.expiry = Time::max()});
 }
@@ -88,13 +91,14 @@ void ReadOnlyOwner::handle_read(NodeId sender, const wire::Read& read) {
     // Outcomes are not among a record's mutations.
     key_hashes.push_back(key.starts_with(kExpiringKeyPrefix) ? hash_volume(owner_.volume) : hash_key(key));
   }
-  confirm_keys(std::move(key_hashes), [this, sender, request = read](bool is_current) mutable {
-    if (is_current) server_.handle_read(sender, request);
+  confirm_keys(std::move(key_hashes), [this, sender, request = read](Confirmation confirmation) mutable {
+    if (confirmation != Confirmation::kOutdated)
+      server_.handle_read(sender, request, confirmation == Confirmation::kCurrent);
   });
 }
 
-void ReadOnlyOwner::confirm_keys(std::vector<uint64_t> key_hashes, std::function<void(bool)> done) {
-  if (!can_serve_) return done(false);
+void ReadOnlyOwner::confirm_keys(std::vector<uint64_t> key_hashes, std::function<void(Confirmation)> done) {
+  if (!can_serve_) return done(Confirmation::kOutdated);
   if (reads_.size() >= kMaxPendingReadCount) return;
   Runtime& runtime = owner_.node.runtime;
   start_read(runtime.generate_random(), {.key_hashes = std::move(key_hashes),
@@ -143,11 +147,13 @@ void ReadOnlyOwner::handle_reply(wire::PendingWritesReply& reply) {
   const bool is_current = missing == reply.timestamps().end();
   is_outdated_ |= !is_current && *missing <= reply.max_committed_timestamp();
   if (is_current) {
+    if (reply.may_lack_records()) read.confirmation = Confirmation::kCurrentExceptSums;
     read.logs.erase(reply.log());
     if (!read.logs.empty()) return;
     TWINSTORE_PROBE("read.serve_before_takeover");
   }
-  reads_.extract(entry).mapped().done(is_current);
+  const Confirmation confirmation = is_current ? read.confirmation : Confirmation::kOutdated;
+  reads_.extract(entry).mapped().done(confirmation);
 }
 
 void ReadOnlyOwner::tick() {

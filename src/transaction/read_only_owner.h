@@ -31,9 +31,19 @@ class ReadOnlyOwner {
   [[nodiscard]] OwnerContext& get_context() { return owner_; }
 
  private:
+  enum class Confirmation : uint8_t {
+    kOutdated,
+    // A log may yet recover an unacknowledged write. A put or delete then has a new version, but an add can
+    // keep the version of a later add, which would then name two sums.
+    kCurrentExceptSums,
+    kCurrent,
+  };
+
   struct PendingRead {
     std::vector<uint64_t> key_hashes;
-    std::function<void(bool)> done;
+    std::function<void(Confirmation)> done;
+    // The weakest among the logs that have answered.
+    Confirmation confirmation = Confirmation::kCurrent;
     Time expiry{};
     Time resend_time{};
     // Those that have not answered.
@@ -49,7 +59,7 @@ class ReadOnlyOwner {
   [[nodiscard]] std::optional<std::vector<const wire::Commit*>> find_pending_commits() const;
   void send_requests(uint64_t call_id, PendingRead& read) const;
   // `done` receives whether the records are current for these keys, unless a log does not answer.
-  void confirm_keys(std::vector<uint64_t> key_hashes, std::function<void(bool)> done);
+  void confirm_keys(std::vector<uint64_t> key_hashes, std::function<void(Confirmation)> done);
 
   // `owner_` refers to these.
   std::deque<wire::Commit> unapplied_commits_;

@@ -1,5 +1,7 @@
 #include "transaction/read_server.h"
 
+#include <algorithm>
+
 #include "common/check.h"
 #include "transaction/owner_call.h"
 
@@ -21,7 +23,7 @@ InFlightMessages::Id ReadServer::make_reply_id(ReadId id) const {
   return {id.first, wire::PeerMessage::kReadReply, owner_.volume, id.second};
 }
 
-void ReadServer::handle_read(NodeId sender, wire::Read& read) {
+void ReadServer::handle_read(NodeId sender, wire::Read& read, bool are_sums_final) {
   if (reads_.size() >= kMaxPendingReadCount) return;
   if (owner_.node.in_flight.contains(make_reply_id({sender, read.read_id()}))) return;
   const auto [entry, is_new] = reads_.try_emplace({sender, read.read_id()});
@@ -31,6 +33,7 @@ void ReadServer::handle_read(NodeId sender, wire::Read& read) {
   pending.id = entry->first;
   pending.expiry = owner_.node.runtime.now() + read.timeout_ms() * 1ms;
   pending.request = std::move(read);
+  pending.are_sums_final = are_sums_final;
   pending.rank = {pending.request.priority(), owner_.clock.generate_timestamp(), pending.request.read_id()};
   pending.memory = owner_.node.memory.make_reservation(static_cast<WorkClass>(pending.request.priority()));
   advance_read(pending);
@@ -135,6 +138,8 @@ bool ReadServer::try_reply(PendingRead& read) {
     return false;
   }
   wire::ReadReply& reply = *read.message.mutable_read_reply();
+  const auto is_sum = [](const v1::Record& record) { return record.value().has_integer(); };
+  if (!read.are_sums_final && std::ranges::any_of(reply.records(), is_sum)) return true;
   reply.set_volume(owner_.volume);
   reply.set_read_id(read.request.read_id());
   for (int index = 0; index < reply.records_size(); ++index) {

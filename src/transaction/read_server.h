@@ -14,7 +14,8 @@ class ReadServer {
  public:
   explicit ReadServer(OwnerContext& owner) : owner_(owner) {}
 
-  void handle_read(NodeId sender, wire::Read& read);
+  // With `are_sums_final` false, a read that finds an integer gets no reply, and its coordinator resends it.
+  void handle_read(NodeId sender, wire::Read& read, bool are_sums_final = true);
   void tick(Time now);
 
  private:
@@ -53,6 +54,7 @@ class ReadServer {
     MemoryBudget::Reservation memory;
     // The records did not fit in the node's memory budget.
     bool is_refused = false;
+    bool are_sums_final = true;
     Lifetime lifetime;
   };
 

@@ -178,6 +178,51 @@ TEST_F(SingleDomainTest, L17ReturningDisksDiscardARecordThatTheLastCopyLacked) {
       snapshot.snapshot_version());
 }
 
+TEST_F(SingleDomainTest, L17RecoveredAddDoesNotLandBelowAVersionThatWasRead) {
+  const std::string key = "north/sum";
+  const NodeId coordinator = 7 - survivor_;
+  run_for(2s);
+  // The controllers lose their quorum, or the last disk fails, before the map has this report.
+  const FaultId reports = hold_selected_messages([](const Message& message) {
+    return std::ranges::any_of(message.node_report().volumes(), &wire::VolumeReport::first_absent_version);
+  });
+  const FaultId appends =
+      hold_selected_messages([log = get_commit_log(coordinator), this](const Message& message) {
+        return message.append().volume() == log && message.append().disk() == survivor_;
+      });
+  const PendingCommit unacknowledged = start_commit(make_increments("early", {key}), coordinator);
+  run_for(100ms);
+  ASSERT_TRUE(is_committed(wait_for_commit(start_commit(make_increments("later", {key}), former_owner_))));
+  run_for(1500ms);
+  fail_other_disks(survivor_);
+  ASSERT_FALSE(wait_for_commit(unacknowledged));
+  const Result<v1::Record> before = get_scenario().get(key);
+
+  get_cluster().get_disk(survivor_).fail();
+  run_for(2s);
+  get_network().remove_fault(reports);
+  get_network().remove_fault(appends);
+  for (const DiskId disk : list_other_nodes(survivor_)) get_cluster().get_disk(disk).heal();
+  read_value(key);
+  const v1::Record after = get_scenario().get(key).value();
+  ASSERT_EQ(after.value().integer(), 10) << "the recovery commits the unacknowledged add";
+  EXPECT_TRUE(!before || before->version() != after.version())
+      << "one version names the sums " << before->value().integer() << " and 10";
+}
+
+TEST_F(SingleDomainTest, L17SumIsReadOnceTheMapHasTheEndOfEveryCommitLog) {
+  ASSERT_TRUE(is_committed(wait_for_commit(start_commit(make_increments("add", {kKey}), former_owner_))));
+  run_for(2s);
+  const FaultId reports = hold_selected_messages([](const Message& message) {
+    return std::ranges::any_of(message.node_report().volumes(), &wire::VolumeReport::first_absent_version);
+  });
+  fail_other_disks(survivor_);
+  EXPECT_FALSE(get_scenario().get(kKey));
+  get_network().remove_fault(reports);
+  run_for(1s);
+  EXPECT_EQ(get_scenario().get(kKey).value().value().integer(), 5);
+}
+
 TEST_F(SingleDomainTest, L17SalvageDiscardsARecordThatTheLastCopyLacked) {
   ASSERT_TRUE(put_text("old"));
   run_for(2s);
