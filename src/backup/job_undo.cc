@@ -11,8 +11,8 @@
 #include "common/connect_protocol.h"
 #include "common/keys.h"
 #include "common/restore_identity.h"
+#include "common/stored_outcome.h"
 #include "common/text.h"
-#include "twinstore/wire/outcome.pb.h"
 
 namespace twinstore {
 namespace {
@@ -144,7 +144,8 @@ class JobUndo {
           outcome.response().outcome() != v1::OUTCOME_COMMITTED ||
           !outcome.response().origin_cluster_id().empty())
         continue;
-      if (Result<> handled = handle_commit(key.substr(key_prefix.size()), outcome.response().version());
+      if (Result<> handled = handle_commit(std::string(get_transaction_id(key.substr(key_prefix.size()))),
+                                           outcome.response().version());
           !handled)
         return handled;
     }

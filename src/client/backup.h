@@ -46,6 +46,8 @@ struct RestoreCounts {
   std::string first_conflict_key;
   // The highest version among the backup's records.
   uint64_t newest_version = 0;
+  // The backup has outcomes from before disk format 5.
+  bool has_old_outcomes = false;
 };
 
 // Verifies the whole backup and compares it with the cluster. Writes nothing.

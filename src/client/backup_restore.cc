@@ -117,6 +117,7 @@ v1::Restore describe_restore(const RestoreSource& source, ExistingRecords existi
   // Format 2 lacks the snapshot's version. A transaction after the newest record left nothing in the backup.
   if (!source.has_outcomes && comparison.newest_version != 0)
     restore.set_source_version(comparison.newest_version);
+  restore.set_has_old_outcomes(comparison.has_old_outcomes);
   restore.set_keeps_existing(existing == ExistingRecords::kKeep);
   return restore;
 }
@@ -125,15 +126,29 @@ v1::Restore describe_restore(const RestoreSource& source, ExistingRecords existi
 
 Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
                                      const BackupObserver& observer) {
+  bool has_old_outcomes = false;
+  const auto check_outcome = [&](const v1::Record& cell) -> Result<> {
+    const std::optional<wire::StoredOutcome> outcome = parse_outcome(cell.value().data());
+    if (!outcome)
+      return make_error(ErrorCode::kDataLoss, "the backup's cell {} is not a stored outcome",
+                        quote_text(cell.key()));
+    has_old_outcomes = has_old_outcomes || (is_old_outcome(*outcome) && is_committed(*outcome));
+    return {};
+  };
   Result<> verified;
   for (const auto& [keyspace, volume_count] : source.volume_counts) {
     if (verified && KeyRange::from_bounds(source.description).overlaps_keyspace(keyspace))
-      verified = source.read_outcomes(keyspace, [](v1::Record&) { return Result<>(); });
+      verified = source.read_outcomes(keyspace, check_outcome);
   }
-  return verified.and_then([&] {
-    return merge_backup(client, options, source, make_range_scan(source.description), "checked", observer,
-                        [](const v1::Record&, bool) { return Result<>(); });
-  });
+  return verified
+      .and_then([&] {
+        return merge_backup(client, options, source, make_range_scan(source.description), "checked", observer,
+                            [](const v1::Record&, bool) { return Result<>(); });
+      })
+      .map([&](RestoreCounts counts) {
+        counts.has_old_outcomes = has_old_outcomes;
+        return counts;
+      });
 }
 
 Result<> check_resend_safety(BlockingClient& client, CallOptions options, const RestoreSource& source,
@@ -170,42 +185,46 @@ Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options
                                      ExistingRecords existing, const RestoreCounts& comparison,
                                      const BackupObserver& observer) {
   RestoreSession session(client, options, describe_restore(source, existing, comparison));
-  if (Result<> begun = session.begin_restore(); !begun) return tl::unexpected(begun.error());
+  if (Result<> begun = session.begin_restore(source.has_outcomes); !begun)
+    return tl::unexpected(begun.error());
   const v1::ScanRequest scan = make_range_scan(source.description);
-  const auto restore_all_outcomes = [&] {
+  const auto restore_all_outcomes = [&](RestorePhase phase) {
     return visit_keyspaces(client, options, KeyRange::from_bounds(scan), [&](const std::string& keyspace) {
       observer.report_progress("restoring the transaction outcomes of keyspace " + keyspace);
-      return session.restore_outcomes(keyspace, std::bind_front(source.read_outcomes, keyspace),
-                                      source.has_outcomes);
+      return session.restore_outcomes(phase, keyspace, std::bind_front(source.read_outcomes, keyspace));
     });
   };
-  if (Result<> restored = restore_all_outcomes(); !restored) return tl::unexpected(restored.error());
-  if (Result<> begun = session.begin_records(restore_all_outcomes); !begun)
-    return tl::unexpected(begun.error());
+  if (existing == ExistingRecords::kKeep) {
+    // Other clients may have written since `comparison`, and now they cannot.
+    Result<RestoreCounts> compared = merge_backup(client, options, source, scan, "compared", observer,
+                                                  [&](const v1::Record& record, bool is_conflict) {
+                                                    session.record_difference(record.key(), is_conflict);
+                                                    return Result<>();
+                                                  });
+    if (!compared) return compared;
+  }
+  if (Result<> marked = restore_all_outcomes(RestorePhase::kMark); !marked)
+    return tl::unexpected(marked.error());
 
   Importer importer(client, options, session.get_id_prefix(), existing == ExistingRecords::kReplace,
                     observer.report_progress);
   uint64_t row_count = 0;
   const auto write_record = [&](v1::Record record, bool is_conflict) -> Result<> {
-    if (existing == ExistingRecords::kKeep) session.record_difference(record.key(), is_conflict);
     if (!is_conflict || existing == ExistingRecords::kReplace)
       return importer.add_row(++row_count, std::move(record));
     if (existing == ExistingRecords::kKeep) return {};
-    return make_error(ErrorCode::kAborted, "another client wrote {} during the restore",
-                      quote_text(record.key()));
+    return make_error(
+        ErrorCode::kAborted,
+        "another client wrote {} as the restore began; choose --existing keep or --existing replace",
+        quote_text(record.key()));
   };
-  Result<RestoreCounts> counts =
-      merge_backup(client, options, source, scan, "restored", observer, write_record);
-  if (!counts) return counts;
-  if (Result<> finished = importer.finish_import(); !finished) return tl::unexpected(finished.error());
-  const uint64_t conflict_count = importer.get_counts().conflict_count;
-  if (conflict_count > 0 && existing == ExistingRecords::kRefuse) {
-    return make_error(ErrorCode::kAborted, "another client wrote {} of the backup's keys during the restore",
-                      conflict_count);
-  }
-  counts->missing_count -= conflict_count;
-  counts->different_count += conflict_count;
-  return session.finish_restore(importer.get_counts()).map([&] { return *counts; });
+  return merge_backup(client, options, source, scan, "restored", observer, write_record)
+      .and_then([&](const RestoreCounts& counts) {
+        return importer.finish_import()
+            .and_then([&] { return restore_all_outcomes(RestorePhase::kCopy); })
+            .and_then([&] { return session.finish_restore(importer.get_counts()); })
+            .map([&] { return counts; });
+      });
 }
 
 }  // namespace twinstore

@@ -5,10 +5,7 @@
 #include "client/stored_record_reader.h"
 #include "client/transfer_window.h"
 #include "common/key_range.h"
-#include "common/keys.h"
-#include "common/outcome_merger.h"
 #include "common/page_token.h"
-#include "common/text.h"
 #include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {
@@ -35,18 +32,47 @@ bool has_lagging_node(const v1::GetStatusResponse& status, const KeyRange& range
   });
 }
 
-// The start of an outcome's key that all slots of its transaction id share. They are adjacent in key order.
-std::string_view get_chain_key(const v1::Record& outcome) {
-  return std::string_view(outcome.key()).substr(0, outcome.key().find('\0', 1));
-}
+// Sends outcomes in batches, several at a time.
+class OutcomeSender {
+ public:
+  // `empty_batch` has all fields but the outcomes.
+  OutcomeSender(BlockingClient& client, CallOptions options, const v1::PutOutcomesRequest& empty_batch)
+      : client_(client), options_(options), empty_batch_(empty_batch), batch_(empty_batch) {}
 
-Result<> parse_outcome(const v1::Record& record, OutcomeMerger::Outcomes& outcomes) {
-  const auto [entry, is_new] = outcomes.try_emplace(record.key().substr(1));
-  // An outcome from disk format 2 may be in two volumes of a keyspace.
-  if (!is_new || entry->second.ParseFromString(record.value().data())) return {};
-  return make_error(ErrorCode::kInvalidArgument, "the value for transactionId {} is not a stored outcome",
-                    quote_text(entry->first));
-}
+  Result<> add_outcome(v1::PutOutcomesRequest::Outcome outcome) {
+    batch_bytes_ += outcome.ByteSizeLong();
+    *batch_.add_outcomes() = std::move(outcome);
+    if (batch_.outcomes_size() < kMaxBatchOutcomeCount && batch_bytes_ < kMaxBatchBytes) return {};
+    return send_batch(kMaxPendingBatchCount);
+  }
+
+  // Returns once at most `remaining_count` batches are unanswered.
+  Result<> send_batch(size_t remaining_count) {
+    if (!batch_.outcomes().empty()) {
+      batch_bytes_ = 0;
+      pending_batches_.push_back(
+          std::async(std::launch::async, [this, request = std::exchange(batch_, empty_batch_)] {
+            const auto put_outcomes = [&] { return client_.put_outcomes(request, options_); };
+            return retry_while_busy([&] { return window_.run_call(request.ByteSizeLong(), put_outcomes); },
+                                    [](const Error&) { return true; });
+          }));
+    }
+    for (; pending_batches_.size() > remaining_count; pending_batches_.pop_front()) {
+      if (Result<> sent = pending_batches_.front().get(); !sent) return sent;
+    }
+    return {};
+  }
+
+ private:
+  BlockingClient& client_;
+  const CallOptions options_;
+  const v1::PutOutcomesRequest empty_batch_;
+  v1::PutOutcomesRequest batch_;
+  size_t batch_bytes_ = 0;
+  TransferWindow window_{options_.timeout};
+  // Last, because destroying them waits for the batches.
+  std::deque<std::future<Result<>>> pending_batches_;
+};
 
 }  // namespace
 
@@ -65,16 +91,14 @@ Result<ClusterIdentity> identify_clusters(BlockingClient& client, CallOptions op
   return cluster;
 }
 
-Result<> RestoreSession::begin_restore() {
+Result<> RestoreSession::begin_restore(bool has_outcomes) {
   const Result<ClusterIdentity> cluster = identify_clusters(client_, options_, restore_);
   if (!cluster) return tl::unexpected(cluster.error());
-  cluster_ = *cluster;
-  source_ = get_source_cluster(restore_, cluster_);
-  const Result<v1::ScanResponse> snapshot = probe_snapshot(make_range_scan(restore_));
+  const Result<v1::ScanResponse> snapshot = probe_snapshot();
   if (!snapshot) return tl::unexpected(snapshot.error());
   if (!snapshot->partition_tokens().empty()) {
-    // Partitions stay on the owners only if a volume refuses writes. An unfinished restore would fail
-    // resends.
+    // Partitions stay on the owners only if a volume refuses writes. An unfinished restore would block its
+    // range.
     if (const auto position = parse_page_token(snapshot->partition_tokens(0));
         position && position->owner_instance() != 0) {
       return make_error(ErrorCode::kUnavailable,
@@ -84,11 +108,24 @@ Result<> RestoreSession::begin_restore() {
   restore_.set_id(generate_restore_id());
   // A range without volumes has no snapshot.
   restore_.set_begin_version(snapshot->snapshot_version());
-  restore_.set_lacks_outcomes(imports_outcomes(restore_, cluster_));
-  return announce_restore();
+  restore_.set_updates_outcomes(true);
+  v1::BeginRestoreRequest request;
+  *request.mutable_restore() = restore_;
+  request.mutable_restore()->clear_source_restores();
+  // The second snapshot waits for the writes that their owners admitted before they knew of the restore.
+  return change_map("BeginRestore", request)
+      .and_then([&] { return probe_snapshot(); })
+      .and_then([&](const v1::ScanResponse&) {
+        return client_.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(),
+                                                            options_);
+      })
+      .map([&](const v1::ListRestoresResponse& list) {
+        restorer_ = std::make_unique<OutcomeRestorer>(restore_, *cluster, list.restores(), has_outcomes);
+      });
 }
 
-Result<v1::ScanResponse> RestoreSession::probe_snapshot(v1::ScanRequest scan) {
+Result<v1::ScanResponse> RestoreSession::probe_snapshot() {
+  v1::ScanRequest scan = make_range_scan(restore_);
   scan.set_partition_count(1);
   Result<v1::ScanResponse> snapshot = client_.scan_bulk_page(scan, options_, [] {});
   if (snapshot && !snapshot->partition_tokens().empty()) {
@@ -101,132 +138,47 @@ Result<v1::ScanResponse> RestoreSession::probe_snapshot(v1::ScanRequest scan) {
   return snapshot;
 }
 
-Result<> RestoreSession::update_compared_version() {
-  v1::ScanRequest scan = make_range_scan(restore_);
-  // A prefix with a key tag selects one volume, whereas outcomes are in every volume of its keyspace.
-  if (const std::string_view keyspace = get_keyspace_name(restore_.prefix()); !keyspace.empty())
-    scan.set_prefix(std::string(keyspace) + '/');
-  return probe_snapshot(std::move(scan)).map([&](const v1::ScanResponse& snapshot) {
-    compared_version_ = snapshot.snapshot_version();
-  });
-}
-
-Result<> RestoreSession::announce_restore() {
-  v1::BeginRestoreRequest request;
-  *request.mutable_restore() = restore_;
-  return change_map("BeginRestore", request);
-}
-
-Result<> RestoreSession::restore_outcomes(const std::string& keyspace, const OutcomeSource& read_outcomes,
-                                          bool has_outcomes) {
-  while (true) {
-    const auto list =
-        client_.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options_);
-    if (!list) return tl::unexpected(list.error());
-    const OutcomeMerger merger(RestoreHistory(list->restores(), cluster_), restore_, keyspace);
-    StoredRecordReader stored(client_, options_, make_outcome_scan(keyspace));
-    // Once the keyspace's owners have opened this snapshot, no former owner, whose map may lack the restore,
-    // has a lease to serve outcomes.
-    if (const Result<const v1::Record*> first = stored.peek_record(); !first)
-      return tl::unexpected(first.error());
-    if (!has_outcomes || source_.id.empty()) return {};
-    bool is_stale = false;
-    Result<> merged = merge_outcomes(merger, stored, read_outcomes, is_stale);
-    if (!is_stale) return merged;
-    // The list may also be ahead of the map of the node that refused it.
-    std::this_thread::sleep_for(kMapPollInterval);
-  }
-}
-
-Result<> RestoreSession::merge_outcomes(const OutcomeMerger& merger, StoredRecordReader& stored,
-                                        const OutcomeSource& read_outcomes, bool& is_stale) {
-  v1::PutOutcomesRequest batch = merger.get_empty_batch();
-  size_t batch_bytes = 0;
-  TransferWindow window(options_.timeout);
-  std::deque<std::future<Result<>>> pending_batches;
-  const auto send_batch = [&](size_t remaining_count) -> Result<> {
-    if (!batch.outcomes().empty()) {
-      batch_bytes = 0;
-      pending_batches.push_back(std::async(
-          std::launch::async, [this, &window, request = std::exchange(batch, merger.get_empty_batch())] {
-            const auto put_outcomes = [&] { return client_.put_outcomes(request, options_); };
-            return retry_while_busy([&] { return window.run_call(request.ByteSizeLong(), put_outcomes); },
-                                    [](const Error&) { return true; });
-          }));
-    }
-    for (; pending_batches.size() > remaining_count; pending_batches.pop_front()) {
-      if (Result<> sent = pending_batches.front().get(); !sent) {
-        is_stale = sent.error().code == ErrorCode::kAborted;
-        return sent;
-      }
-    }
-    return {};
+Result<> RestoreSession::restore_outcomes(RestorePhase phase, const std::string& keyspace,
+                                          const OutcomeSource& read_outcomes) {
+  v1::PutOutcomesRequest empty_batch;
+  empty_batch.set_keyspace(keyspace);
+  empty_batch.set_restore_id(restore_.id());
+  OutcomeSender sender(client_, options_, empty_batch);
+  StoredRecordReader reader(client_, options_, make_outcome_scan(keyspace));
+  std::string last_key;
+  const auto add_cell = [&](const v1::Record* stored, const v1::Record* restored) -> Result<> {
+    // An outcome from disk format 2 may be in two volumes of a keyspace.
+    const std::string& key = (stored != nullptr ? stored : restored)->key();
+    if (std::exchange(last_key, key) == key) return {};
+    return restorer_->plan_cell(phase, stored, restored).and_then([&](auto outcome) {
+      return outcome ? sender.add_outcome(std::move(*outcome)) : Result<>();
+    });
   };
-  // Both sides pass their outcomes to add_outcome() in one order of chain keys.
-  std::string chain_key;
-  OutcomeMerger::Outcomes stored_chain;
-  OutcomeMerger::Outcomes restored_chain;
-  const auto merge_chains = [&]() -> Result<> {
-    for (auto& entry :
-         merger.merge_outcomes(std::exchange(stored_chain, {}), std::exchange(restored_chain, {}))) {
-      batch_bytes += entry.ByteSizeLong();
-      *batch.add_outcomes() = std::move(entry);
-      if (batch.outcomes_size() < kMaxBatchOutcomeCount && batch_bytes < kMaxBatchBytes) continue;
-      if (Result<> sent = send_batch(kMaxPendingBatchCount); !sent) return sent;
-    }
-    return {};
-  };
-  const auto add_outcome = [&](const v1::Record& outcome, OutcomeMerger::Outcomes& chain) -> Result<> {
-    if (get_chain_key(outcome) != chain_key) {
-      if (Result<> merged = merge_chains(); !merged) return merged;
-      chain_key = get_chain_key(outcome);
-    }
-    return parse_outcome(outcome, chain);
-  };
-  // Adds the cluster's outcomes up to the end of the chain of `limit`, or all if it is null.
-  const auto add_stored_outcomes = [&](const v1::Record* limit) -> Result<> {
-    for (;; stored.skip_record()) {
-      const Result<const v1::Record*> next = stored.peek_record();
-      if (!next) return tl::unexpected(next.error());
-      if (*next == nullptr || (limit != nullptr && get_chain_key(**next) > get_chain_key(*limit))) return {};
-      if (Result<> added = add_outcome(**next, stored_chain); !added) return added;
+  // Adds the cluster's cells before `restored`, and then that one. Null stands for the end.
+  const auto add_cells_through = [&](const v1::Record* restored) -> Result<> {
+    for (;; reader.skip_record()) {
+      const Result<const v1::Record*> stored = reader.peek_record();
+      if (!stored) return tl::unexpected(stored.error());
+      if (restored != nullptr && (*stored == nullptr || (*stored)->key() >= restored->key()))
+        return add_cell(*stored != nullptr && (*stored)->key() == restored->key() ? *stored : nullptr,
+                        restored);
+      if (*stored == nullptr) return {};
+      if (Result<> added = add_cell(*stored, nullptr); !added) return added;
     }
   };
-  const auto add_restored_outcome = [&](const v1::Record& outcome) {
-    return add_stored_outcomes(&outcome).and_then([&] { return add_outcome(outcome, restored_chain); });
-  };
-  return read_outcomes(add_restored_outcome)
-      .and_then([&] { return add_stored_outcomes(nullptr); })
-      .and_then(merge_chains)
-      .and_then([&] { return send_batch(0); });
-}
-
-Result<> RestoreSession::begin_records(const std::function<Result<>()>& restore_all_outcomes) {
-  if (Result<> updated = update_compared_version(); !updated) return updated;
-  if (!restore_.lacks_outcomes()) return {};
-  restore_.clear_lacks_outcomes();
-  restore_.set_outcomes_version(compared_version_);
-  return announce_restore().and_then(restore_all_outcomes).and_then([&] {
-    return update_compared_version();
-  });
-}
-
-void RestoreSession::record_difference(std::string_view key, bool is_kept) {
-  v1::KeyHashes& keys = is_kept ? kept_keys_ : written_keys_;
-  if (keys.hashes_size() <= kMaxKeyHashCount) keys.add_hashes(hash_restored_key(key));
+  return read_outcomes([&](const v1::Record& restored) { return add_cells_through(&restored); })
+      .and_then([&] { return add_cells_through(nullptr); })
+      .and_then([&] { return sender.send_batch(0); });
 }
 
 Result<> RestoreSession::finish_restore(const ImportCounts& counts) {
-  v1::FinishRestoreRequest request;
-  request.set_id(restore_.id());
-  request.set_end_version(std::max(counts.max_version, compared_version_));
-  request.set_changed_record_count(counts.written_count);
-  // A conflict is a key that was noted as written, but that another client created first.
-  if (restore_.keeps_existing() && counts.conflict_count == 0) {
-    if (written_keys_.hashes_size() <= kMaxKeyHashCount) *request.mutable_written_keys() = written_keys_;
-    if (kept_keys_.hashes_size() <= kMaxKeyHashCount) *request.mutable_kept_keys() = kept_keys_;
-  }
-  return change_map("FinishRestore", request);
+  return probe_snapshot().and_then([&](const v1::ScanResponse& snapshot) {
+    v1::FinishRestoreRequest request;
+    request.set_id(restore_.id());
+    request.set_end_version(std::max(counts.max_version, snapshot.snapshot_version()));
+    request.set_changed_record_count(counts.written_count);
+    return change_map("FinishRestore", request);
+  });
 }
 
 Result<> RestoreSession::change_map(std::string_view method, const google::protobuf::Message& request) {

@@ -16,6 +16,8 @@ struct KeyRange {
     return {prefix, prefix + '\xff'};
   }
 
+  static KeyRange from_key(std::string_view key) { return {std::string(key), std::string(key) + '\0'}; }
+
   // `bounds` is a message with the fields prefix, start_key and end_key, such as a ScanRequest.
   template <typename Bounds>
   static KeyRange from_bounds(const Bounds& bounds) {
@@ -27,6 +29,9 @@ struct KeyRange {
     return {std::max(start, other.start), std::min(end, other.end)};
   }
   [[nodiscard]] bool is_empty() const { return start >= end; }
+  [[nodiscard]] bool is_single_key() const {
+    return end.size() == start.size() + 1 && end.back() == '\0' && end.starts_with(start);
+  }
   [[nodiscard]] bool contains(std::string_view key) const { return start <= key && key < end; }
   [[nodiscard]] bool overlaps_keyspace(const std::string& name) const {
     return !intersect(from_prefix(name + '/')).is_empty();

@@ -28,9 +28,13 @@ std::optional<std::string_view> find_key_tag(std::string_view key) {
   return key.substr(open + 1, close - open - 1);
 }
 
-uint32_t get_volume_index(std::string_view key, uint32_t volume_count) {
+uint64_t compute_placement_hash(std::string_view key) {
   const std::string_view hashed = find_key_tag(key).value_or(key);
-  return XXH64(hashed.data(), hashed.size(), 0) % volume_count;
+  return XXH64(hashed.data(), hashed.size(), 0);
+}
+
+uint32_t get_volume_index(std::string_view key, uint32_t volume_count) {
+  return compute_placement_hash(key) % volume_count;
 }
 
 }  // namespace twinstore

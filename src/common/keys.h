@@ -18,7 +18,7 @@ inline constexpr std::string_view kFirstOutcomeKey = "\x01";
 inline constexpr std::string_view kFirstRecordKey = "\x02";
 inline constexpr std::string_view kEndRecordKey = "\xff";
 
-// An outcome's key is kFirstOutcomeKey and the transaction id. Outside its volume it also needs the keyspace,
+// An outcome's key is kFirstOutcomeKey and its cell id. Outside its volume it also needs the keyspace,
 // so its qualified key is get_outcome_prefix() and the id.
 std::string get_outcome_prefix(std::string_view keyspace);
 std::string qualify_outcome_key(std::string_view keyspace, std::string_view key);
@@ -30,8 +30,9 @@ std::string_view get_keyspace_name(std::string_view key);
 // The non-empty text between the first '{' and the next '}'.
 std::optional<std::string_view> find_key_tag(std::string_view key);
 
-// The index of `key`'s volume within its keyspace: XXH64 (seed 0) of the tag, or of the whole key if
-// it has none, modulo `volume_count`. Stored data depends on this function.
+// XXH64 (seed 0) of the tag, or of the whole key if it has none. Stored data depends on this function.
+uint64_t compute_placement_hash(std::string_view key);
+// The index of `key`'s volume within its keyspace.
 uint32_t get_volume_index(std::string_view key, uint32_t volume_count);
 
 }  // namespace twinstore

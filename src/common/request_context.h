@@ -17,10 +17,6 @@ struct RequestContext {
   // The prefixes that the caller's token may write; null or empty if there is no such limit. It is valid
   // until the request is answered.
   const google::protobuf::RepeatedPtrField<std::string>* write_prefixes = nullptr;
-  // Of a PutOutcomesRequest. The owners check it for each of the request's commits.
-  uint64_t stored_backups_hash = 0;
-  // The caller's token cannot commit mutations, so it has stored no outcome.
-  bool is_read_only = false;
 };
 
 }  // namespace twinstore

@@ -14,7 +14,6 @@
 #include "controller/hardware_changes.h"
 #include "controller/loss_changes.h"
 #include "controller/restore_changes.h"
-#include "controller/restore_log.h"
 #include "controller/space_ledger.h"
 #include "controller/token_changes.h"
 #include "controller/volume_creation.h"
@@ -206,13 +205,7 @@ Result<AdminChange> plan_admin_change(const ClusterMap& map, const ClusterView& 
   if (call.method() == "ReplaceDisk") return plan_call<v1::ReplaceDiskRequest>(map, view, call);
   if (call.method() == "SetSuspended") return plan_call<v1::SetSuspendedRequest>(map, view, call);
   if (call.method() == "DeclareLost") return plan_call<v1::DeclareLostRequest>(map, view, call);
-  if (call.method() == "AcceptLoss") {
-    Result<AdminChange> change = plan_call<v1::AcceptLossRequest>(map, view, call);
-    if (!change || map.get_settings().restores().empty()) return change;
-    if (!change->update.has_settings()) *change->update.mutable_settings() = map.get_settings();
-    record_accepted_loss(*change->update.mutable_settings());
-    return change;
-  }
+  if (call.method() == "AcceptLoss") return plan_call<v1::AcceptLossRequest>(map, view, call);
   return make_error(ErrorCode::kUnimplemented, "AdminService has no method {}", quote_text(call.method()));
 }
 

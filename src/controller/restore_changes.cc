@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/restore_batch.h"
 #include "common/text.h"
 #include "controller/admin_checks.h"
 #include "controller/restore_log.h"
@@ -24,30 +23,29 @@ std::string describe_keys(const v1::Restore& restore) {
   return text;
 }
 
+// Starts the day in which the nodes look for the old outcomes that `restore` stores.
+void note_old_outcomes(const v1::Restore& restore, wire::ClusterSettings& settings) {
+  if (!restore.has_old_outcomes()) return;
+  settings.clear_format4_sample_count();
+  settings.clear_format5_sample_count();
+}
+
 }  // namespace
 
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
                                 const v1::BeginRestoreRequest& request) {
   v1::Restore restore = request.restore();
   restore.clear_end_version();
+  restore.clear_cluster_id();
+  restore.clear_is_summary();
   if (auto valid = validate_name("restore.id", restore.id()); !valid) return tl::unexpected(valid.error());
+  if (!restore.updates_outcomes())
+    return make_error(ErrorCode::kInvalidArgument,
+                      "restore.updatesOutcomes is required; upgrade the `twinstore` command");
   wire::ClusterSettings settings = map.get_settings();
-  if (v1::Restore* begun = find_own_restore(settings, restore.id())) {
-    if (begun->lacks_outcomes() && !restore.lacks_outcomes()) {
-      begun->clear_lacks_outcomes();
-      begun->set_outcomes_version(restore.outcomes_version());
-    }
-    AdminChange change{
-        .event_code = "RESTORE_CONTINUED",
-        .description = fmt::format("Continue the restore of {} with its {}", describe_keys(*begun),
-                                   begun->lacks_outcomes() ? "outcomes" : "records")};
-    *change.update.mutable_settings() = std::move(settings);
-    return change;
-  }
-  // The command begins a restore of another cluster's backup with lacks_outcomes, so this call continues one.
-  if (is_generated_restore_id(restore.id()) && !restore.lacks_outcomes() &&
-      imports_outcomes(restore, get_cluster_identity(settings)))
-    return make_dropped_restore_error();
+  if (find_own_restore(settings, restore.id()) != nullptr)
+    return AdminChange{.description = "The restore has already begun"};
+  note_old_outcomes(restore, settings);
   AdminChange change{.event_code = "RESTORE_STARTED",
                      .description = fmt::format("Restore {} to version {} of {}, {} existing records",
                                                 describe_keys(restore), restore.source_version(),
@@ -55,7 +53,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
                                                     ? "another keyspace"
                                                     : "cluster " + quote_text(restore.source_cluster_id()),
                                                 restore.keeps_existing() ? "keeping" : "replacing")};
-  return record_restore(*change.update.mutable_settings() = std::move(settings), std::move(restore)).map([&] {
+  return record_restore(*change.update.mutable_settings() = std::move(settings), restore).map([&] {
     return change;
   });
 }
@@ -69,13 +67,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
     return make_error(ErrorCode::kNotFound, "there is no restore with id {}; a later run has replaced it",
                       quote_text(request.id()));
   }
-  if (std::max(request.written_keys().hashes_size(), request.kept_keys().hashes_size()) > kMaxKeyHashCount) {
-    return make_error(ErrorCode::kInvalidArgument, "writtenKeys or keptKeys has more than {} hashes",
-                      kMaxKeyHashCount);
-  }
-  if (request.has_written_keys()) *restore->mutable_written_keys() = request.written_keys();
-  if (request.has_kept_keys()) *restore->mutable_kept_keys() = request.kept_keys();
-  restore->clear_lacks_outcomes();
+  note_old_outcomes(*restore, *change.update.mutable_settings());
   restore->set_end_version(std::max({request.end_version(), restore->begin_version(), uint64_t{1}}));
   change.description = fmt::format("Finish the restore of {}: {} records changed", describe_keys(*restore),
                                    request.changed_record_count());

@@ -11,10 +11,9 @@
 #include "node/dashboard.h"
 #include "node/metrics.h"
 #include "node/request_validation.h"
-#include "node/round_lookup.h"
 #include "node/token_scope.h"
-#include "transaction/outcome_location.h"
 #include "transaction/scan_request.h"
+#include "transaction/transaction_plan.h"
 #include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {
@@ -114,14 +113,15 @@ std::vector<VolumeId> list_volumes(const ClusterMap& map, const v1::GetRequest& 
   return volumes;
 }
 
-std::vector<VolumeId> list_volumes(const ClusterMap& map, const v1::CommitRequest& request) {
+std::vector<VolumeId> list_volumes(const ClusterMap& map, const RequestContext& caller,
+                                   const v1::CommitRequest& request) {
   std::vector<VolumeId> volumes;
   for (const v1::Condition& condition : request.conditions())
     volumes.push_back(map.find_key_volume(condition.key()));
-  for (const v1::Mutation& mutation : request.mutations()) {
+  for (const v1::Mutation& mutation : request.mutations())
     volumes.push_back(map.find_key_volume(mutation.key()));
-    volumes.push_back(find_outcome_volume(map, mutation.key(), request.transaction_id()));
-  }
+  for (const std::string& name : list_transaction_names(caller, request))
+    volumes.push_back(find_outcome_volume(map, make_name_cell(request.transaction_id(), name)));
   return volumes;
 }
 
@@ -325,9 +325,7 @@ Result<ApiService::CallPointer> ApiService::parse_call(const HttpRequest& head, 
   const Result<Duration> timeout = parse_timeout(head.headers);
   if (!timeout) return tl::unexpected(timeout.error());
   const Time deadline = runtime_.now() + *timeout - get_reply_margin(*priority, *timeout);
-  RequestContext context{*priority, deadline, &(*credential)->prefixes()};
-  context.is_read_only = (*credential)->role() == wire::ROLE_READER ||
-                         (has_prefixes(**credential) && (*credential)->prefixes().empty());
+  const RequestContext context{*priority, deadline, &(*credential)->prefixes()};
   return admit_call(
       head, route,
       std::make_shared<RpcCall>(runtime_, memory_, *route.method, codec, context, std::move(*credential)));
@@ -414,17 +412,12 @@ Result<> ApiService::handle_commit(RpcCall& call, RpcCall::Message& message) {
     }
   }
   if (auto allowed = check_scope(*call.credential, request); !allowed) return allowed;
-  // All of such a token's requests under one id meet in the keyspace that it writes.
-  if (is_limited_to_one_keyspace(*call.credential)) request.set_omits_condition_keyspaces(true);
   call.has_effects = true;
-  mark_if_blocked(call, [&] {
-    const ClusterMap& map = backend_.get_map();
-    std::vector<VolumeId> volumes = list_volumes(map, request);
-    for (const OutcomeQuery& query : list_lookup_only_queries(map, call.context, request))
-      volumes.push_back(find_outcome_volume(map, query.key, query.transaction_id));
-    return volumes;
-  });
-  call.ticket->set_volume_lister([this, &request] { return list_volumes(backend_.get_map(), request); });
+  const auto list_commit_volumes = [this, &call, &request] {
+    return list_volumes(backend_.get_map(), call.context, request);
+  };
+  mark_if_blocked(call, list_commit_volumes);
+  call.ticket->set_volume_lister(list_commit_volumes);
   call.start_work(request.conditions_size() + request.mutations_size(),
                   lifetime_.bind([this, &call, &request] {
                     backend_.commit(call.context, std::move(request), make_outcome_completion(call));
@@ -463,6 +456,11 @@ Result<> ApiService::handle_get_transaction(RpcCall& call, RpcCall::Message& mes
   auto& request = static_cast<v1::GetTransactionRequest&>(message);
   if (auto valid = validate_request(request, backend_.get_map()); !valid) return valid;
   if (auto allowed = check_scope(*call.credential, request); !allowed) return allowed;
+  if (request.abort_if_absent()) {
+    if (auto allowed = check_role(*call.credential, wire::ROLE_WRITER, "abortIfAbsent"); !allowed)
+      return allowed;
+    call.has_effects = true;
+  }
   call.start_work(1, lifetime_.bind([this, &call, &request] {
     backend_.get_transaction(call.context, std::move(request), make_outcome_completion(call));
   }));

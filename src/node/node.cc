@@ -123,9 +123,8 @@ void Node::get(RequestContext context, v1::GetRequest request, Completion<v1::Ge
 
 void Node::commit(RequestContext context, v1::CommitRequest request, Completion<v1::CommitResponse> done) {
   schedule_deadline_tick(context);
-  if (const Result<> space = space_guard_.check_commit(request); !space)
-    return restore_guard_.refuse_unless_stored(context, std::move(request), space.error(), std::move(done));
-  restore_guard_.commit(context, std::move(request), std::move(done));
+  Result<> space = space_guard_.check_commit(request);
+  commit_transaction(outcomes_, context, std::move(request), std::move(space), std::move(done));
 }
 
 void Node::scan(RequestContext context, v1::ScanRequest request, Completion<v1::ScanResponse> done) {
@@ -142,7 +141,7 @@ void Node::scan(RequestContext context, v1::ScanRequest request, Completion<v1::
 void Node::get_transaction(RequestContext context, v1::GetTransactionRequest request,
                            Completion<v1::CommitResponse> done) {
   schedule_deadline_tick(context);
-  restore_guard_.get_transaction(context, std::move(request), std::move(done));
+  look_up_transaction(outcomes_, context, std::move(request), std::move(done));
 }
 
 void Node::read_changes(RequestContext context, v1::ReadChangesRequest request,
@@ -154,7 +153,7 @@ void Node::read_changes(RequestContext context, v1::ReadChangesRequest request,
 void Node::put_outcomes(RequestContext context, const v1::PutOutcomesRequest& request,
                         Completion<v1::PutOutcomesResponse> done) {
   schedule_deadline_tick(context);
-  restore_guard_.put_outcomes(context, request, std::move(done));
+  write_restored_outcomes(outcomes_, context, request, std::move(done));
 }
 
 void Node::handle_message(PeerId sender, wire::PeerMessage& message) {

@@ -11,10 +11,11 @@
 #include "node/api_service.h"
 #include "node/change_coordinator.h"
 #include "node/change_server.h"
+#include "node/outcome_writer.h"
 #include "node/pause_tracker.h"
-#include "node/restore_guard.h"
 #include "node/space_guard.h"
 #include "node/statistics_collector.h"
+#include "node/transaction_service.h"
 #include "node/volume_host.h"
 #include "transaction/commit_router.h"
 #include "transaction/replica_scrubber.h"
@@ -102,11 +103,11 @@ class Node final : public PeerHandler, private RecordBackend {
   VolumeHost volumes_;
   ReadCoordinator reads_;
   CommitRouter commits_;
-  RestoreGuard restore_guard_{context_.map,
-                              {std::bind_front(&CommitRouter::commit, &commits_),
-                               std::bind_front(&ReadCoordinator::read_outcomes, &reads_),
-                               std::bind_front(&ReadCoordinator::report_outcome, &reads_)}};
   ScanCoordinator scans_;
+  const OutcomeBackend outcomes_{context_.map, std::bind_front(&CommitRouter::commit, &commits_),
+                                 std::bind_front(&ReadCoordinator::read_outcomes, &reads_),
+                                 std::bind_front(&ReadCoordinator::report_outcome, &reads_),
+                                 std::bind_front(&ScanCoordinator::scan, &scans_)};
   ChangeServer change_server_{context_, clock_, volumes_};
   ChangeCoordinator changes_{context_};
   ReplicaScrubber scrubber_;

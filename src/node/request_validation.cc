@@ -7,6 +7,7 @@
 #include "cluster/timestamp_samples.h"
 #include "common/job_scope.h"
 #include "common/keys.h"
+#include "common/stored_outcome.h"
 #include "common/text.h"
 
 namespace twinstore {
@@ -54,9 +55,18 @@ Result<> validate_operation(const v1::Mutation& mutation) {
   return {};
 }
 
+Result<> validate_outcome_key(const std::string& key, const ClusterMap& map) {
+  if (key.empty() || (is_keyspace_name(key) && map.find_keyspace(get_keyspace_name(key)) != nullptr))
+    return {};
+  // The error for a keyspace name must be that its keyspace is unknown.
+  if (auto valid = validate_key(is_keyspace_name(key) ? key + '/' : key, map); !valid)
+    return prepend_path("outcomeKey", valid.error());
+  return {};
+}
+
 Result<> validate_transaction_id(std::string_view id, bool is_required) {
   if (is_required && id.empty()) return make_error(ErrorCode::kInvalidArgument, "transactionId is required");
-  // See make_slot_id().
+  // It separates the parts of a cell id.
   if (id.find('\0') != std::string_view::npos)
     return make_error(ErrorCode::kInvalidArgument, "transactionId contains U+0000, which is reserved");
   if (id.size() <= kMaxTransactionIdBytes) return {};
@@ -105,18 +115,15 @@ Result<> validate_request(const v1::CommitRequest& request, const ClusterMap& ma
   if (auto valid = validate_transaction_id(request.transaction_id(), request.mutations_size() > 0); !valid) {
     return valid;
   }
-  if (const uint32_t number = request.round_number();
-      number != 0 && (number > INT32_MAX || !request.resend_may_change_conditions() ||
-                      !request.transaction_id().ends_with(fmt::format(".{}", number)))) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "roundNumber is {}; expected the number below 2^31 after the last \".\" of transactionId, "
-        "and resendMayChangeConditions",
-        number);
+  if (request.resend_may_change_conditions() || request.round_number() != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "resendMayChangeConditions and roundNumber are no longer supported; upgrade the client "
+                      "library, or send outcomeKey and attempt");
   }
-  if (!request.read_keys().empty()) {
-    if (auto valid = validate_keys("readKeys", request.read_keys(), map); !valid) return valid;
-  }
+  if (request.attempt() > INT32_MAX)
+    return make_error(ErrorCode::kInvalidArgument, "attempt is {}; the maximum is {}", request.attempt(),
+                      INT32_MAX);
+  if (auto valid = validate_outcome_key(request.outcome_key(), map); !valid) return valid;
   for (int index = 0; index < request.conditions_size(); ++index) {
     if (auto valid = validate_key(request.conditions(index).key(), map); !valid) {
       return prepend_path(fmt::format("conditions[{}].key", index), valid.error());
@@ -151,21 +158,25 @@ Result<> validate_request(const v1::PutOutcomesRequest& request, const ClusterMa
   // An outcome holds the key of every result, so it may exceed kMaxValueBytes. kMaxRequestBytes bounds it.
   std::string_view previous_id;
   for (const v1::PutOutcomesRequest::Outcome& outcome : request.outcomes()) {
-    if (outcome.transaction_id().empty() || outcome.transaction_id() < previous_id ||
-        outcome.transaction_id().size() >= kMaxKeyBytes) {
-      return make_error(
-          ErrorCode::kInvalidArgument,
-          "transactionId {} is empty or too long, or outcomes are not in ascending order of transactionId",
-          quote_text(outcome.transaction_id()));
+    if (outcome.cell_id() <= previous_id ||
+        outcome.cell_id().size() > kMaxTransactionIdBytes + 1 + kMaxKeyBytes) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "cellId {} is empty or too long, or outcomes are not in ascending order of cellId",
+                        quote_text(outcome.cell_id()));
     }
-    previous_id = outcome.transaction_id();
+    previous_id = outcome.cell_id();
   }
   return validate_operation_count("outcomes", request.outcomes_size());
 }
 
 Result<> validate_request(const v1::GetTransactionRequest& request, const ClusterMap& map) {
-  if (auto valid = validate_key(request.key(), map); !valid) {
-    return prepend_path("key", valid.error());
+  if (request.key().empty() == request.outcome_key().empty())
+    return make_error(ErrorCode::kInvalidArgument, "exactly one of key and outcomeKey is required");
+  if (auto valid = validate_outcome_key(request.outcome_key(), map); !valid) return valid;
+  if (request.outcome_key().empty()) {
+    if (auto valid = validate_key(request.key(), map); !valid) return prepend_path("key", valid.error());
+    if (request.abort_if_absent())
+      return make_error(ErrorCode::kInvalidArgument, "abortIfAbsent needs outcomeKey");
   }
   return validate_transaction_id(request.transaction_id(), true);
 }

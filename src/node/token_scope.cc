@@ -21,9 +21,10 @@ bool is_key_allowed(const Credential& credential, Access access, std::string_vie
   return is_allowed(credential, access, [&](const std::string& prefix) { return key.starts_with(prefix); });
 }
 
-Result<> check_key(const Credential& credential, Access access, std::string_view key) {
+Result<> check_key(const Credential& credential, Access access, std::string_view key,
+                   std::string_view field = "key") {
   if (is_key_allowed(credential, access, key)) return {};
-  return make_error(ErrorCode::kPermissionDenied, "key {} is outside the prefixes that token {} may {}",
+  return make_error(ErrorCode::kPermissionDenied, "{} {} is outside the prefixes that token {} may {}", field,
                     quote_text(key), quote_text(credential.name()),
                     access == Access::kRead ? "read" : "write");
 }
@@ -32,14 +33,6 @@ Result<> check_key(const Credential& credential, Access access, std::string_view
 
 bool has_prefixes(const Credential& credential) {
   return !credential.prefixes().empty() || !credential.read_prefixes().empty();
-}
-
-bool is_limited_to_one_keyspace(const Credential& credential) {
-  const auto& prefixes = credential.prefixes();
-  return !prefixes.empty() && std::ranges::all_of(prefixes, [&](const std::string& prefix) {
-    return prefix.find('/') != std::string::npos &&
-           get_keyspace_name(prefix) == get_keyspace_name(prefixes[0]);
-  });
 }
 
 Result<> check_scope(const Credential& credential, const v1::GetRequest& request) {
@@ -53,17 +46,17 @@ Result<> check_scope(const Credential& credential, const v1::CommitRequest& requ
   for (const v1::Condition& condition : request.conditions()) {
     if (auto allowed = check_key(credential, Access::kRead, condition.key()); !allowed) return allowed;
   }
-  for (const std::string& key : request.read_keys()) {
-    if (auto allowed = check_key(credential, Access::kRead, key); !allowed) return allowed;
-  }
   for (const v1::Mutation& mutation : request.mutations()) {
     if (auto allowed = check_key(credential, Access::kWrite, mutation.key()); !allowed) return allowed;
   }
-  return {};
+  if (request.mutations().empty() || request.outcome_key().empty()) return {};
+  return check_key(credential, Access::kWrite, request.outcome_key(), "outcomeKey");
 }
 
 Result<> check_scope(const Credential& credential, const v1::GetTransactionRequest& request) {
-  return check_key(credential, Access::kRead, request.key());
+  if (request.outcome_key().empty()) return check_key(credential, Access::kRead, request.key());
+  return check_key(credential, request.abort_if_absent() ? Access::kWrite : Access::kRead,
+                   request.outcome_key(), "outcomeKey");
 }
 
 Result<> check_range_scope(const Credential& credential, std::string_view start_key,

@@ -8,8 +8,6 @@
 namespace twinstore {
 
 bool has_prefixes(const Credential& credential);
-// Whether all the keys that `credential` may write are in one keyspace.
-bool is_limited_to_one_keyspace(const Credential& credential);
 
 Result<> check_scope(const Credential& credential, const v1::GetRequest& request);
 Result<> check_scope(const Credential& credential, const v1::CommitRequest& request);

@@ -15,7 +15,7 @@ namespace twinstore {
 
 using SegmentId = uint64_t;
 
-inline constexpr uint32_t kDiskFormatVersion = 4;
+inline constexpr uint32_t kDiskFormatVersion = 5;
 // Opening a disk of an earlier version, from this one on, migrates it.
 inline constexpr uint32_t kOldestDiskFormatVersion = 2;
 // A segment's first block is its header. The second holds the sync mark: an empty frame whose sequence

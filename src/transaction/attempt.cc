@@ -1,10 +1,8 @@
 #include "transaction/attempt.h"
 
-#include "cluster/restore_batch.h"
-#include "cluster/timestamp_samples.h"
 #include "common/check.h"
-#include "common/keys.h"
-#include "common/outcome_merger.h"
+#include "common/restore_history.h"
+#include "transaction/transaction_plan.h"
 
 namespace twinstore {
 namespace {
@@ -13,31 +11,17 @@ constexpr Duration kQueryInterval = 300ms;
 constexpr Duration kOverdueDuration = 1s;
 constexpr Duration kBlockedDuration = 3s;
 
-// A restore reads the records once their owners know of it, and that read waits for locked writes. So it sees
-// every batch of an earlier restore that passes this check while it holds its locks.
-Result<> check_restore_batch(const ClusterMap& map, const wire::Lock& lock) {
-  const auto is_unfinished_sender = [&](const v1::Restore& restore) {
-    return restore.end_version() == 0 && is_restore_transaction(restore, lock.transaction_id());
-  };
-  if (!lock.transaction_id().starts_with(kRestoreIdPrefix)) return {};
-  const bool is_batch = has_generated_restore_id(lock.transaction_id());
-  if (!is_batch && std::ranges::none_of(map.get_settings().restores(), is_unfinished_sender)) return {};
-  const RestoreHistory history(map.get_settings());
-  const v1::Restore* sender = history.find_transaction_restore(lock.transaction_id());
+// A restore reads its range once the owners know of it, and that read waits for locked writes. So it sees
+// every write that passes this check while it holds its locks.
+Result<> check_restores(const ClusterMap& map, const wire::Lock& lock) {
+  const RestoreList& restores = map.get_settings().restores();
+  if (!may_restore_forbid_write(restores, lock.transaction_id())) return {};
   for (const RecordOperation& mutation : decode_operations(lock.mutations())) {
-    if (mutation.key < kFirstRecordKey) continue;
-    if (sender == nullptr) return is_batch ? make_dropped_restore_error() : Result<>();
-    if (Result<> latest = check_restore_is_latest(history, *sender, mutation.key); !latest) return latest;
+    if (Result<> allowed = check_restore_allows_write(restores, lock.transaction_id(), mutation.key);
+        !allowed)
+      return allowed;
   }
   return {};
-}
-
-// Likewise, a restore's last comparison sees every batch of outcomes that was not compared with its backup.
-bool is_stale_outcome_batch(const ClusterMap& map, const wire::Lock& lock) {
-  if (lock.stored_backups_hash() == 0) return false;
-  const wire::KeyspaceInfo* keyspace = map.find_volume_keyspace(lock.volume());
-  return keyspace == nullptr || lock.stored_backups_hash() !=
-                                    hash_stored_backups(RestoreHistory(map.get_settings()), keyspace->name());
 }
 
 }  // namespace
@@ -66,31 +50,17 @@ void Attempt::start() {
 
 void Attempt::handle_grant() {
   stage_ = Stage::kChecking;
-  const bool may_have_format2_outcome =
-      lock_.is_first_mutated() && owner_.state.get_format2_attempts().get_timestamp() >
-                                      get_expiry_timestamp(owner_.node.map.get_settings());
-  records_.check(lock_.stores_outcome() || may_have_format2_outcome, [this] { finish_check(); });
+  records_.check([this] { finish_check(); });
 }
 
 void Attempt::finish_check() {
-  if (std::optional<wire::Vote> refusal = records_.take_refusal()) {
-    if (refusal->has_earlier_outcome())
-      settle_durability(*refusal->mutable_earlier_outcome(), owner_.durability);
-    return refuse(std::move(*refusal));
-  }
-  if (const Result<> allowed = check_restore_batch(owner_.node.map, lock_); !allowed) {
+  if (std::optional<wire::Vote> refusal = records_.take_refusal()) return refuse(std::move(*refusal));
+  if (const Result<> allowed = check_restores(owner_.node.map, lock_); !allowed) {
     wire::Vote vote;
-    vote.set_error(allowed.error().message);
+    vote.set_restore_error(allowed.error().message);
     return refuse(std::move(vote));
   }
-  if (is_stale_outcome_batch(owner_.node.map, lock_)) {
-    // After a conflict the restore resends the batch, and its node answers kAborted.
-    wire::Vote vote;
-    vote.add_conflicts();
-    vote.add_condition_versions(0);
-    return refuse(std::move(vote));
-  }
-  if (!lock_.mutations().empty() || lock_.stores_outcome()) {
+  if (!lock_.mutations().empty() || !lock_.outcome_suffixes().empty()) {
     durability_ = owner_.mirror.get_durability();
     // The write set has shrunk to one failure domain since the Lock arrived.
     if (durability_ == v1::DURABILITY_UNSPECIFIED) return refuse({});
@@ -156,6 +126,7 @@ void Attempt::write_if_ordered() {
   if (stage_ != Stage::kCommitted || LockTable::has_predecessor(*this)) return;
   records_.hand_over_adds();
   commit_.set_transaction_id(std::move(*lock_.mutable_transaction_id()));
+  copy_outcome_suffixes(lock_, commit_);
   commit_.set_mutations(std::move(*lock_.mutable_mutations()));
   writer_.write_commit(std::move(commit_));
   finish();

@@ -23,14 +23,13 @@ void AttemptRecords::add_locks(LockRequest& request) {
     const bool commutes = mutation.kind == RecordOperation::Kind::kAdd && !lock_.locks_adds_exclusively();
     request.add_lock(mutation.key, commutes ? LockMode::kAdd : LockMode::kExclusive);
   }
-  if (lock_.stores_outcome()) {
-    outcome_key_ = make_outcome_key(lock_.transaction_id());
-    request.add_lock(outcome_key_, LockMode::kExclusive);
-  }
+  for (const std::string& suffix : lock_.outcome_suffixes())
+    outcome_keys_.push_back(make_outcome_key(lock_.transaction_id()).append(suffix));
+  for (const std::string& key : outcome_keys_) request.add_lock(key, LockMode::kExclusive);
 }
 
 // Work that holds locks may block a counter, so its reads have a counter's priority.
-void AttemptRecords::check(bool reads_outcome, Task done) {
+void AttemptRecords::check(Task done) {
   on_checked_ = std::move(done);
   pending_load_count_ = 1;
   has_begun_adds_ = true;
@@ -46,19 +45,26 @@ void AttemptRecords::check(bool reads_outcome, Task done) {
     }),
                     lifetime_.make_token());
   }
-  if (reads_outcome) {
+  for (const std::string& key : outcome_keys_) {
+    if (is_copy_cell(key)) continue;
     ++pending_load_count_;
-    if (outcome_key_.empty()) outcome_key_ = make_outcome_key(lock_.transaction_id());
-    view_.read(outcome_key_, WorkClass::kCounter, lifetime_.bind([this](const v1::Record& record) {
-      if (auto outcome = decode_outcome(record)) {
-        TWINSTORE_PROBE("attempt.find_earlier_outcome");
-        *get_refusal().mutable_earlier_outcome() = std::move(*outcome);
-      }
+    view_.read(key, WorkClass::kCounter, lifetime_.bind([this](const v1::Record& cell) {
+      check_name(cell);
       finish_load();
     }),
                lifetime_.make_token());
   }
   finish_load();
+}
+
+void AttemptRecords::check_name(const v1::Record& cell) {
+  const std::optional<wire::StoredOutcome> outcome = decode_outcome(cell);
+  if (!outcome) return;
+  if (is_old_outcome(*outcome) ? lock_.ignores_old_outcomes()
+                               : allows_attempt(*outcome, lock_.request_attempt()))
+    return;
+  TWINSTORE_PROBE("attempt.find_earlier_outcome");
+  get_refusal().set_earlier_outcome(outcome->response().outcome());
 }
 
 void AttemptRecords::check_condition(const RecordOperation& condition, const RecordHead& head) {

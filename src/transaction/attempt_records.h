@@ -16,7 +16,7 @@ class AttemptRecords {
   // Before any other method.
   void add_locks(LockRequest& request);
   // Once the locks are held. `done` may run inline.
-  void check(bool reads_outcome, Task done);
+  void check(Task done);
   // Leaves it to the caller to end the adds that check() began.
   void hand_over_adds() { has_begun_adds_ = false; }
   // Stops the checks, and ends the adds.
@@ -30,6 +30,7 @@ class AttemptRecords {
 
  private:
   void check_condition(const RecordOperation& condition, const RecordHead& head);
+  void check_name(const v1::Record& cell);
   void finish_load();
   void load_conflicts();
   void check_adds();
@@ -38,7 +39,7 @@ class AttemptRecords {
   RecordView& view_;
   const wire::Lock& lock_;
   absl::InlinedVector<RecordOperation, 1> adds_;
-  std::string outcome_key_;
+  absl::InlinedVector<std::string, 2> outcome_keys_;
   bool has_begun_adds_ = false;
   bool has_loaded_conflicts_ = false;
   int pending_load_count_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/stored_outcome.h"
 #include "transaction/transaction_plan.h"
 
 namespace twinstore {
@@ -26,13 +27,17 @@ Error make_locked_error(VolumeId volume) {
   return make_busy_error(fmt::format("records of volume {} stayed locked by other transactions", volume));
 }
 
-wire::StoredOutcome make_failed_outcome(const wire::Vote& vote) {
-  wire::StoredOutcome outcome;
+wire::StoredOutcome make_failed_outcome(const wire::TransactionPlan& plan, const wire::Vote& vote) {
+  wire::StoredOutcome outcome = plan.outcome();
+  outcome.clear_mutations_hash();
+  outcome.clear_key_spans();
+  outcome.clear_copies();
   if (vote.conflicts().empty()) {
     outcome.set_error(vote.error());
     return outcome;
   }
   outcome.mutable_response()->set_outcome(v1::OUTCOME_CONDITION_FAILED);
+  if (!outcome.names().empty()) outcome.mutable_response()->set_next_attempt(outcome.attempt() + 1);
   for (int index = 0; index < std::min(vote.conflicts_size(), kMaxStoredConflictCount); ++index) {
     v1::Record& conflict = *outcome.mutable_response()->add_conflicts();
     conflict.set_key(vote.conflicts(index).key());
@@ -40,6 +45,11 @@ wire::StoredOutcome make_failed_outcome(const wire::Vote& vote) {
     outcome.add_condition_versions(vote.condition_versions(index));
   }
   return outcome;
+}
+
+// A failure is stored only under the transaction's names. No volume has both a name and a copy.
+bool has_name_cell(const wire::Lock& lock) {
+  return !lock.outcome_suffixes().empty() && !is_copy_cell(lock.outcome_suffixes(0));
 }
 
 }  // namespace
@@ -80,7 +90,7 @@ void CommitCoordinator::start_attempt(TransactionPointer transaction) {
   transaction->parts.clear();
   transaction->parts.reserve(transaction->plan->parts_size());
   for (const wire::Lock& lock : transaction->plan->parts()) {
-    if (transaction->failure && !lock.stores_outcome() && !lock.is_first_mutated()) continue;
+    if (transaction->failure && !has_name_cell(lock)) continue;
     if (const Result<> available = check_volume_available(context_, lock.volume(), true); !available)
       return transaction->done(make_failed_result(available.error()));
     transaction->parts.push_back({.lock = &lock});
@@ -89,7 +99,7 @@ void CommitCoordinator::start_attempt(TransactionPointer transaction) {
   transaction->missing_vote_count = transaction->parts.size();
   const wire::TransactionPlan& plan = *transaction->plan;
   transaction->charge = {transaction->failure
-                             ? estimate_record_bytes(plan, make_failed_outcome(*transaction->failure))
+                             ? estimate_record_bytes(plan, make_failed_outcome(plan, *transaction->failure))
                              : estimate_record_bytes(plan),
                          transaction->request.priority != WorkClass::kCounter};
   const AttemptId id = transaction->attempt;
@@ -235,30 +245,27 @@ void CommitCoordinator::append_record(Transaction& transaction) {
   record->set_is_deferrable(transaction.charge.is_deferrable);
   record->set_transaction_id(transaction.plan->parts(0).transaction_id());
   if (transaction.failure) {
-    *record->mutable_outcome() = make_failed_outcome(*transaction.failure);
+    *record->mutable_outcome() = make_failed_outcome(*transaction.plan, *transaction.failure);
   } else {
+    *record->mutable_outcome() = transaction.plan->outcome();
+    record->mutable_outcome()->clear_attempt();
+    record->mutable_outcome()->clear_request_hash();
     v1::CommitResponse& response = *record->mutable_outcome()->mutable_response() =
         std::move(transaction.response);
     response.set_outcome(v1::OUTCOME_COMMITTED);
     response.set_version(transaction.timestamp);
     if (response.durability() != v1::DURABILITY_UNSPECIFIED)
       response.set_durability(combine_durabilities(response.durability(), mirror_.get_durability()));
-    *record->mutable_outcome()->mutable_writes() = transaction.plan->writes();
     std::ranges::sort(response.mutable_results()->pointer_begin(), response.mutable_results()->pointer_end(),
                       {}, [](const v1::AddResult* result) -> const std::string& { return result->key(); });
   }
-  record->mutable_outcome()->set_request_hash(transaction.plan->request_hash());
-  record->mutable_outcome()->set_condition_mode(transaction.plan->condition_mode());
-  *record->mutable_outcome()->mutable_write_prefixes() = transaction.plan->write_prefixes();
-  record->mutable_outcome()->set_mutated_keys(transaction.plan->mutated_keys());
-  if (transaction.plan->has_helper())
-    *record->mutable_outcome()->mutable_helper() = transaction.plan->helper();
   record->mutable_parts()->Reserve(static_cast<int>(transaction.parts.size()));
   for (const Part& part : transaction.parts) {
     wire::CommitRecord::Part& logged = *record->add_parts();
     logged.set_volume(part.lock->volume());
     logged.set_vote_epoch(part.vote_epoch);
-    logged.set_stores_outcome(part.lock->stores_outcome());
+    logged.set_stores_outcome(!part.lock->outcome_suffixes().empty());
+    copy_outcome_suffixes(*part.lock, logged);
     if (!transaction.failure) logged.set_mutations(part.lock->mutations());
     if (part.is_contended) send_decision(transaction.attempt, logged.volume(), transaction.timestamp);
   }
@@ -296,22 +303,21 @@ void CommitCoordinator::retry_attempt(TransactionPointer transaction, const Erro
 }
 
 void CommitCoordinator::handle_refusal(TransactionPointer transaction, wire::Vote& vote) {
-  const wire::TransactionPlan& plan = *transaction->plan;
   if (vote.has_earlier_outcome()) {
-    if (!is_outcome_of(plan, vote.earlier_outcome()))
-      return transaction->done(make_failed_result(make_used_id_error(plan.parts(0).transaction_id())));
     wire::CommitResult result;
-    *result.mutable_outcome() = std::move(*vote.mutable_earlier_outcome());
+    result.set_earlier_outcome(vote.earlier_outcome());
     return transaction->done(std::move(result));
   }
+  if (!vote.restore_error().empty())
+    return transaction->done(make_failed_result({ErrorCode::kFailedPrecondition, vote.restore_error()}));
   if (vote.needs_exclusive_adds()) {
     TWINSTORE_PROBE("coordinator.lock_adds_exclusively");
     transaction->locks_adds_exclusively = true;
     return start_attempt(std::move(transaction));
   }
-  if (!vote.conflicts().empty() || !vote.error().empty()) {
-    // The check may have failed because an earlier attempt committed. Storing the failure takes the
-    // transaction id's locks, so it finds that outcome, or keeps any other attempt from committing (C6).
+  if (!vote.conflicts().empty()) {
+    // The check may have failed because an earlier attempt committed. Storing the failure locks the
+    // transaction's names, so it finds that outcome, or keeps any other attempt from committing (C6).
     transaction->failure = std::make_unique<wire::Vote>(std::move(vote));
     return start_attempt(std::move(transaction));
   }

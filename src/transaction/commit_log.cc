@@ -72,9 +72,7 @@ CommitLog::Delivery& CommitLog::start_delivery(RecordPointer record) {
       voted == v1::DURABILITY_TWO_SITES && is_single_site_version(mirror_.get_durability_history(), timestamp)
           ? v1::DURABILITY_TWO_DISK_GROUPS
           : voted;
-  const size_t copy_count =
-      std::ranges::count_if(delivery.record->parts(), &wire::CommitRecord::Part::stores_outcome);
-  if (auto shared = split_outcome(delivery.record->outcome(), copy_count))
+  if (auto shared = split_outcome(delivery.record->outcome(), count_outcome_cells(*delivery.record)))
     delivery.shared_outcome = std::make_unique<const wire::StoredOutcome>(std::move(*shared));
   for (const wire::CommitRecord::Part& part : delivery.record->parts()) {
     delivery.waiting_volumes.push_back(part.volume());
@@ -204,6 +202,7 @@ void CommitLog::answer_barrier(NodeId sender, const wire::BarrierRequest& reques
       commit.set_vote_epoch(part.vote_epoch());
       commit.set_transaction_id(delivery.record->transaction_id());
       commit.set_mutations(part.mutations());
+      *commit.mutable_outcome_suffixes() = part.outcome_suffixes();
       if (part.stores_outcome()) commit.set_outcome(serialize_outcome(delivery, part.volume()));
     }
   }

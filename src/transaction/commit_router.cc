@@ -2,20 +2,14 @@
 
 #include <tuple>
 
-#include "transaction/transaction_plan.h"
-
 namespace twinstore {
 
-void CommitRouter::commit(RequestContext request, const v1::CommitRequest& body, CommitCompletion done) {
+void CommitRouter::commit(RequestContext request, const v1::CommitRequest& body, const CommitOptions& options,
+                          CommitCompletion done) {
   if (body.mutations().empty() && body.conditions().empty())
     return done(make_error(ErrorCode::kInvalidArgument, "conditions and mutations are both empty"), false);
-  wire::TransactionPlan plan = make_transaction_plan(context_.map, body, clock_.generate_timestamp());
-  if (request.write_prefixes != nullptr) *plan.mutable_write_prefixes() = *request.write_prefixes;
-  // Only an id that has several outcomes, or stays free for other tokens, needs the filter; see
-  // make_slot_id().
-  if (!plan.write_prefixes().empty() || body.transaction_id().find('\0') != std::string::npos)
-    plan.set_mutated_keys(compute_mutated_keys_filter(body));
-  for (wire::Lock& part : *plan.mutable_parts()) part.set_stored_backups_hash(request.stored_backups_hash);
+  wire::TransactionPlan plan =
+      make_transaction_plan(context_.map, body, options, clock_.generate_timestamp());
   start_call({.request = request,
               .plan = std::make_shared<const wire::TransactionPlan>(std::move(plan)),
               .done = std::move(done)});
@@ -105,20 +99,25 @@ void CommitRouter::handle_result(wire::CommitResult& result) {
   if (result.has_outcome()) {
     return reads_.report_outcome(commit.request, std::move(*result.mutable_outcome()),
                                  [done = std::move(commit.done)](Result<v1::CommitResponse> response) {
-                                   done(std::move(response), true);
+                                   done(std::move(response), false);
                                  });
+  }
+  if (result.has_earlier_outcome()) {
+    v1::CommitResponse response;
+    response.set_outcome(result.earlier_outcome());
+    return commit.done(std::move(response), true);
   }
   fail_commit(commit, {static_cast<ErrorCode>(result.failure().code()), result.failure().message(),
                        result.failure().retry_after_ms()});
 }
 
 void CommitRouter::fail_commit(const PendingCommit& commit, Error error) {
-  const bool is_refusal =
-      error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kResourceExhausted;
+  const bool is_refusal = error.code == ErrorCode::kUnavailable ||
+                          error.code == ErrorCode::kResourceExhausted ||
+                          error.code == ErrorCode::kFailedPrecondition;
   if (commit.has_unknown_call && is_refusal)
     error = {ErrorCode::kUnknown, error.message + "; resend the same request"};
-  const bool is_stored = error.code == ErrorCode::kAlreadyExists;
-  commit.done(tl::unexpected(std::move(error)), is_stored);
+  commit.done(tl::unexpected(std::move(error)), false);
 }
 
 void CommitRouter::tick(Time now) {

@@ -4,10 +4,11 @@
 
 #include "transaction/commit_coordinator.h"
 #include "transaction/read_coordinator.h"
+#include "transaction/transaction_plan.h"
 
 namespace twinstore {
 
-// `is_stored` tells that the result rests on a stored outcome of the transaction id.
+// With `is_stored`, the request did not run because of a stored outcome, and `result` has only its kind.
 using CommitCompletion = std::function<void(Result<v1::CommitResponse> result, bool is_stored)>;
 
 // Takes a node's client commits to a commit log: its own, or another node's while it has none (L14). When
@@ -26,7 +27,8 @@ class CommitRouter {
         next_call_id_(context.runtime.generate_random()) {}
 
   // `done` runs by the deadline, possibly inline.
-  void commit(RequestContext request, const v1::CommitRequest& body, CommitCompletion done);
+  void commit(RequestContext request, const v1::CommitRequest& body, const CommitOptions& options,
+              CommitCompletion done);
   void handle_result(wire::CommitResult& result);
   // Also call after a map change.
   // `now` precedes the last tick of the local coordinators, so that they have refused every call that is due.

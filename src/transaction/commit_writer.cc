@@ -30,7 +30,7 @@ void CommitWriter::write_commit(wire::Commit commit) {
   owner_.records.add_writes(logged.writes);
   owner_.snapshots.record_commit(logged.commit.mutations(), logged.commit.timestamp());
   for (const RecordWrite& write : logged.writes) {
-    if (write.key < kFirstRecordKey) owner_.snapshots.record_outcome(write);
+    if (write.is_outcome) owner_.snapshots.record_outcome(write);
   }
   owner_.log.add_command(CommandKind::kCommit, logged.commit);
   if (logged.commit.sums().empty()) return;

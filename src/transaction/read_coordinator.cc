@@ -1,7 +1,6 @@
 #include "transaction/read_coordinator.h"
 
 #include "common/keys.h"
-#include "transaction/outcome_location.h"
 #include "transaction/record_cell.h"
 
 namespace twinstore {
@@ -39,73 +38,38 @@ void ReadCoordinator::get(RequestContext request, v1::GetRequest keys, Completio
 
 void ReadCoordinator::read_outcomes(RequestContext request, const std::vector<OutcomeQuery>& queries,
                                     Completion<std::vector<OutcomeCell>> done) {
+  if (queries.empty()) return done(std::vector<OutcomeCell>());
   PendingRead read{.request = request};
-  // For each query, the number of records that are read.
-  std::vector<int> record_counts;
   for (const OutcomeQuery& query : queries) {
-    record_counts.push_back(0);
-    const auto add_record = [&](VolumeId volume) {
-      read.parts[volume].indexes.push_back(read.response.records_size());
-      read.response.add_records()->set_key(make_outcome_key(query.transaction_id));
-      ++record_counts.back();
-    };
-    const VolumeId volume = find_outcome_volume(context_.map, query.key, query.transaction_id);
-    add_record(volume);
-    if (query.includes_format2 && context_.map.find_key_volume(query.key) != volume)
-      add_record(context_.map.find_key_volume(query.key));
+    read.parts[query.volume].indexes.push_back(read.response.records_size());
+    read.response.add_records()->set_key(make_outcome_key(query.cell_id));
   }
-  read.done = [this, request, queries, record_counts,
-               done = std::move(done)](const Result<v1::GetResponse>& response) {
+  read.done = [this, request, queries, done = std::move(done)](const Result<v1::GetResponse>& response) {
+    if (!response && response.error().code == ErrorCode::kInvalidArgument && queries.size() > 1)
+      return read_outcomes_in_halves(request, queries, done);
     if (!response) return done(tl::unexpected(response.error()));
     std::vector<OutcomeCell> cells;
-    auto record = response->records().begin();
-    for (const int count : record_counts) {
-      cells.push_back({record->version(), decode_outcome(record[record->version() == 0 ? count - 1 : 0])});
-      record += count;
-    }
-    if (!may_have_format2_outcomes(context_.map)) return done(std::move(cells));
-    find_format2_outcomes(request, queries, std::move(cells), done);
+    for (const v1::Record& record : response->records())
+      cells.push_back({record.version(), decode_outcome(record)});
+    done(std::move(cells));
   };
   start(std::move(read));
 }
 
-void ReadCoordinator::find_format2_outcomes(RequestContext request, const std::vector<OutcomeQuery>& queries,
-                                            std::vector<OutcomeCell> cells,
-                                            Completion<std::vector<OutcomeCell>> done) {
-  const wire::ClusterSettings& settings = context_.map.get_settings();
-  const Timestamp upgrade_timestamp = settings.timestamp_samples().empty()
-                                          ? std::numeric_limits<Timestamp>::max()
-                                          : settings.timestamp_samples(0);
-  PendingRead read{.request = request};
-  // For each record, its query's index, and the highest version at which it is of format 2.
-  std::vector<std::pair<size_t, Timestamp>> candidates;
-  for (size_t index = 0; index < queries.size(); ++index) {
-    if (!queries[index].includes_format2 || cells[index].outcome) continue;
-    const std::string& id = queries[index].transaction_id;
-    for (const wire::KeyspaceInfo& keyspace : settings.keyspaces()) {
-      const VolumeId id_volume = find_outcome_volume(context_.map, keyspace.name() + '/', id);
-      for (uint32_t offset = 0; id_volume != 0 && offset < keyspace.volume_count(); ++offset) {
-        const VolumeId volume = keyspace.first_volume() + offset;
-        read.parts[volume].indexes.push_back(read.response.records_size());
-        read.response.add_records()->set_key(make_outcome_key(id));
-        candidates.emplace_back(
-            index, volume == id_volume ? upgrade_timestamp : std::numeric_limits<Timestamp>::max());
-      }
-    }
-  }
-  if (candidates.empty()) return done(std::move(cells));
-  read.done = [candidates = std::move(candidates), cells = std::move(cells),
-               done = std::move(done)](const Result<v1::GetResponse>& response) mutable {
-    if (!response) return done(tl::unexpected(response.error()));
-    auto record = response->records().begin();
-    for (const auto& [index, max_version] : candidates) {
-      if (!cells[index].outcome && record->version() <= max_version)
-        cells[index].outcome = decode_outcome(*record);
-      ++record;
-    }
-    done(std::move(cells));
-  };
-  start(std::move(read));
+void ReadCoordinator::read_outcomes_in_halves(RequestContext request,
+                                              const std::vector<OutcomeQuery>& queries,
+                                              Completion<std::vector<OutcomeCell>> done) {
+  const auto middle = queries.begin() + std::ssize(queries) / 2;
+  read_outcomes(request, {queries.begin(), middle},
+                [this, request, rest = std::vector(middle, queries.end()),
+                 done = std::move(done)](Result<std::vector<OutcomeCell>> first) {
+                  if (!first) return done(std::move(first));
+                  read_outcomes(request, rest,
+                                [first = std::move(*first), done](Result<std::vector<OutcomeCell>> cells) {
+                                  if (cells) cells->insert(cells->begin(), first.begin(), first.end());
+                                  done(std::move(cells));
+                                });
+                });
 }
 
 void ReadCoordinator::report_outcome(RequestContext request, wire::StoredOutcome outcome,

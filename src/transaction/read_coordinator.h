@@ -8,18 +8,12 @@
 namespace twinstore {
 
 struct OutcomeQuery {
-  // Any key of the outcome's keyspace.
-  std::string key;
-  std::string transaction_id;
-  // Also looks where disk format 2 stored the outcome: in the volume of `key`, and just after an upgrade in
-  // all.
-  bool includes_format2 = false;
-  // The request stores nothing in this keyspace, so write_chains() skips the query's chain.
-  bool is_lookup_only = false;
+  VolumeId volume = 0;
+  std::string cell_id;
 };
 
 struct OutcomeCell {
-  // For a condition on the cell in find_outcome_volume(); 0 if there is none.
+  // 0 if the cell is absent.
   Timestamp version = 0;
   std::optional<wire::StoredOutcome> outcome;
 };
@@ -60,9 +54,9 @@ class ReadCoordinator {
     Completion<v1::GetResponse> done;
   };
 
-  // Reads all volumes for the queries that include format 2 and have no outcome in `cells`.
-  void find_format2_outcomes(RequestContext request, const std::vector<OutcomeQuery>& queries,
-                             std::vector<OutcomeCell> cells, Completion<std::vector<OutcomeCell>> done);
+  // For cells that exceed the size of one reply.
+  void read_outcomes_in_halves(RequestContext request, const std::vector<OutcomeQuery>& queries,
+                               Completion<std::vector<OutcomeCell>> done);
   void start(PendingRead read);
   void send_parts(uint64_t id, PendingRead& read, Time now);
   void send_part(uint64_t id, const PendingRead& read, VolumeId volume, Part& part);

@@ -139,7 +139,7 @@ bool ReadServer::try_reply(PendingRead& read) {
   reply.set_read_id(read.request.read_id());
   for (int index = 0; index < reply.records_size(); ++index) {
     if (read.request.keys(index).front() != kExpiringKeyPrefix) continue;
-    // The coordinator judges the outcome by the restores in its map.
+    // The coordinator judges an outcome from before disk format 5 by the restores in its map.
     read.message.set_required_revision(owner_.node.map.get_revision());
     if (std::optional<wire::StoredOutcome> outcome = decode_outcome(reply.records(index))) {
       settle_durability(*outcome, owner_.durability);

@@ -85,8 +85,8 @@ v1::Record decode_record(CellValue cell) {
   return record;
 }
 
-std::string make_outcome_key(std::string_view transaction_id) {
-  return std::string(1, kExpiringKeyPrefix).append(transaction_id);
+std::string make_outcome_key(std::string_view cell_id) {
+  return std::string(1, kExpiringKeyPrefix).append(cell_id);
 }
 
 std::optional<wire::StoredOutcome> decode_outcome(const v1::Record& record) {

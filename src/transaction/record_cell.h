@@ -31,7 +31,7 @@ std::string encode_record(Timestamp version, const v1::Value& value);
 // The record has no key.
 v1::Record decode_record(CellValue cell);
 
-std::string make_outcome_key(std::string_view transaction_id);
+std::string make_outcome_key(std::string_view cell_id);
 // Empty if `record`, read under an outcome key, is absent.
 std::optional<wire::StoredOutcome> decode_outcome(const v1::Record& record);
 

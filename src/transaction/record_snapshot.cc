@@ -2,7 +2,6 @@
 
 #include <xxhash.h>
 
-#include "transaction/outcome_location.h"
 #include "transaction/record_cell.h"
 
 namespace twinstore {
@@ -33,7 +32,6 @@ void RecordSnapshot::write(std::string_view key, CellValue cell) {
 }
 
 void RecordSnapshot::apply_mutation(const RecordOperation& mutation, Timestamp commit_timestamp) {
-  if (parse_outcome_mutation_key(mutation.key)) return;
   if (!mutation.is_add()) return write(mutation.key, make_cell(commit_timestamp, mutation.value));
   Change& change = changes_[std::string(mutation.key)];
   change.delta += mutation.delta;

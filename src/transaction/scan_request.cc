@@ -62,7 +62,7 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
   for (const auto& [field, text] :
        {std::pair("prefix", &request.prefix()), std::pair("startKey", &request.start_key()),
         std::pair("endKey", &request.end_key())}) {
-    if (text->size() > kMaxKeyBytes) {
+    if (text->size() > kMaxKeyBytes && request.outcome_keyspace().empty()) {
       return make_error(ErrorCode::kInvalidArgument, "{} has {} bytes; the limit is {}", field, text->size(),
                         kMaxKeyBytes);
     }
@@ -92,15 +92,14 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
   if (!request.end_key().empty()) plan.end_key = std::min(plan.end_key, request.end_key());
   plan.volumes = find_volumes(map, request.prefix(), {plan.start_key, plan.end_key});
   if (!request.outcome_keyspace().empty()) {
-    if (!request.prefix().empty() || !request.end_key().empty() ||
-        map.find_keyspace(request.outcome_keyspace()) == nullptr) {
+    if (!request.prefix().empty() || map.find_keyspace(request.outcome_keyspace()) == nullptr) {
       return make_map_error(ErrorCode::kInvalidArgument,
-                            "outcomeKeyspace must name a keyspace, and excludes prefix and endKey");
+                            "outcomeKeyspace must name a keyspace, and excludes prefix");
     }
     const std::string prefix = request.outcome_keyspace() + '/';
     plan.volumes = find_volumes(map, prefix, KeyRange::from_prefix(prefix));
     plan.start_key = std::max(request.start_key(), std::string(kFirstOutcomeKey));
-    plan.end_key = kFirstRecordKey;
+    plan.end_key = std::min(plan.end_key, std::string(kFirstRecordKey));
     if (plan.start_key >= plan.end_key) {
       return make_error(ErrorCode::kInvalidArgument,
                         "startKey is {}; with outcomeKeyspace it must be U+0001 and a transaction id",
@@ -111,7 +110,8 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
   plan.can_gain_volumes =
       request.outcome_keyspace().empty() && can_gain_keyspace(map, {plan.start_key, plan.end_key});
   plan.is_single_page = request.single_page();
-  plan.needs_replicas = request.partition_count() != 0 || !request.outcome_keyspace().empty();
+  plan.needs_replicas =
+      request.partition_count() != 0 || (!request.outcome_keyspace().empty() && !request.single_page());
   plan.range_hash =
       XXH64(plan.end_key.data(), plan.end_key.size(), XXH64(plan.start_key.data(), plan.start_key.size(), 0));
   plan.partition_count = request.partition_count();

@@ -4,8 +4,6 @@
 #include <xxhash.h>
 
 #include "common/keys.h"
-#include "common/restore_identity.h"
-#include "transaction/outcome_location.h"
 #include "transaction/record_cell.h"
 #include "transaction/record_operation.h"
 #include "transaction/split_outcome.h"
@@ -20,39 +18,47 @@ constexpr size_t kOutcomeOverheadBytes = 64;
 // Covers an error of RecordView::check_add(), without its key.
 constexpr size_t kErrorOverheadBytes = 128;
 
-uint64_t hash_operations(std::string_view operations, uint64_t seed) {
-  return XXH3_64bits_withSeed(operations.data(), operations.size(), seed);
-}
-
-size_t estimate_part_bytes(const auto& parts) {
+size_t estimate_part_bytes(const auto& parts, bool includes_mutations = true) {
   size_t bytes = 0;
-  for (const auto& part : parts) bytes += kPartOverheadBytes + part.mutations().size();
+  for (const auto& part : parts) {
+    bytes += kPartOverheadBytes + (includes_mutations ? part.mutations().size() : 0);
+    for (const std::string& suffix : part.outcome_suffixes()) bytes += suffix.size();
+  }
   return bytes;
 }
 
-size_t estimate_prefix_bytes(const auto& message) {
-  constexpr size_t kFieldOverheadBytes = 3;
-  size_t bytes = 0;
-  for (const std::string& prefix : message.write_prefixes()) bytes += kFieldOverheadBytes + prefix.size();
+// Of the fields of `outcome` that come from the plan.
+size_t estimate_planned_bytes(const wire::StoredOutcome& outcome) {
+  constexpr size_t kFieldOverheadBytes = 4;
+  size_t bytes = outcome.key_spans().size();
+  for (const auto* list : {&outcome.names(), &outcome.copies()}) {
+    for (const std::string& element : *list) bytes += kFieldOverheadBytes + element.size();
+  }
   return bytes;
 }
 
-size_t estimate_outcome_bytes(const auto& parts, size_t result_bytes, size_t other_bytes) {
+size_t estimate_outcome_bytes(size_t cell_count, size_t result_bytes, size_t other_bytes) {
   // The record itself holds the outcome even if no part stores it.
-  const size_t copy_count = std::max<size_t>(
-      1, std::ranges::count_if(parts, [](const auto& part) { return part.stores_outcome(); }));
-  return copy_count * (kOutcomeOverheadBytes + other_bytes) +
-         estimate_stored_result_bytes(result_bytes, copy_count);
+  cell_count = std::max<size_t>(cell_count, 1);
+  return cell_count * (kOutcomeOverheadBytes + other_bytes) +
+         estimate_stored_result_bytes(result_bytes, cell_count);
 }
 
 // Calls `visit` with the volume of a condition or mutation, and with the operation under its cell's key.
 template <typename Operation>
 void locate_operation(const ClusterMap& map, const Operation& operation, const auto& visit) {
-  const auto id = parse_outcome_mutation_key(operation.key());
-  if (!id) return visit(map.find_key_volume(operation.key()), operation);
-  Operation cell = operation;
-  cell.set_key(make_outcome_key(*id));
-  visit(find_outcome_volume(map, operation.key(), *id), cell);
+  const std::optional<OutcomeCellId> cell = parse_outcome_mutation_key(operation.key());
+  if (!cell) return visit(map.find_key_volume(operation.key()), operation);
+  Operation located = operation;
+  located.set_key(make_outcome_key(cell->id));
+  visit(find_outcome_volume(map, *cell), located);
+}
+
+// Returns a hash of `operation`. A set of operations has the sum of their hashes, in any order and layout.
+uint64_t add_operation(std::string& operations, const auto& operation) {
+  const size_t offset = operations.size();
+  append_operation(operations, operation);
+  return XXH3_64bits(&operations[offset], operations.size() - offset);
 }
 
 void add_undo_fence(Timestamp undo_version, wire::Lock& part) {
@@ -60,64 +66,60 @@ void add_undo_fence(Timestamp undo_version, wire::Lock& part) {
   condition.set_key(make_outcome_key(kUndoFenceId));
   condition.set_version(undo_version);
   append_operation(*part.mutable_conditions(), condition);
+  wire::StoredOutcome fence;
+  fence.mutable_response()->set_outcome(v1::OUTCOME_NOT_FOUND);
   v1::Mutation mutation;
   mutation.set_key(condition.key());
-  mutation.mutable_put()->set_data(make_placeholder_outcome().SerializeAsString());
+  mutation.mutable_put()->set_data(fence.SerializeAsString());
   append_operation(*part.mutable_mutations(), mutation);
 }
 
-wire::ConditionMode get_condition_mode(const v1::CommitRequest& request) {
-  if (!request.resend_may_change_conditions()) return wire::CONDITION_MODE_HASHED;
-  return request.conditions().empty() ? wire::CONDITION_MODE_EMPTY : wire::CONDITION_MODE_OMITTED;
-}
-
-// Four bits of a Bloom filter. Stored data depends on this function.
-uint64_t compute_filter_bits(std::string_view element) {
-  uint64_t hash = hash_operations(element, 0);
-  uint64_t bits = 0;
-  for (int index = 0; index < 4; ++index, hash /= 64) bits |= uint64_t{1} << hash % 64;
-  return bits;
-}
-
-uint64_t compute_keyspace_bits(std::string_view key) { return compute_filter_bits(get_keyspace_name(key)); }
-
-// `source` is a plan or an outcome that uses its id in the keyspace of `key`.
-bool has_mutation_in_keyspace(const auto& source, std::string_view key) {
-  return !source.has_helper() || (compute_keyspace_bits(key) & ~source.helper().mutated_keyspaces()) == 0;
-}
-
-wire::HelperSummary make_helper_summary(const v1::CommitRequest& request) {
-  wire::HelperSummary summary;
-  summary.set_omits_condition_keyspaces(request.omits_condition_keyspaces());
-  for (const std::string_view key : list_read_keys(request))
-    summary.set_condition_keys_hash(summary.condition_keys_hash() + hash_operations(key, 0));
-  for (const v1::Mutation& mutation : request.mutations())
-    summary.set_mutated_keyspaces(summary.mutated_keyspaces() | compute_keyspace_bits(mutation.key()));
-  return summary;
-}
-
-void add_write(wire::WriteSummary& writes, const v1::Mutation& mutation) {
-  const bool is_delete = mutation.has_delete_();
-  writes.set_keys_hash(writes.keys_hash() + hash_operations(mutation.key(), is_delete ? 1 : 0));
-  writes.set_has_delete(writes.has_delete() || is_delete);
-  writes.set_has_put_or_add(writes.has_put_or_add() || !is_delete);
+void describe_transaction(const v1::CommitRequest& request, const std::vector<std::string>& names,
+                          wire::StoredOutcome& outcome) {
+  outcome.set_attempt(request.attempt());
+  outcome.set_has_outcome_key(!request.outcome_key().empty());
+  outcome.set_key_spans(encode_mutated_keys(request));
+  outcome.mutable_names()->Add(names.begin(), names.end());
+  if (request.outcome_key().empty()) return;
+  absl::InlinedVector<std::string_view, 4> keyspaces;
+  for (const std::string& name : names) keyspaces.push_back(get_keyspace_name(name));
+  for (const v1::Mutation& mutation : request.mutations()) {
+    if (std::ranges::count(keyspaces, get_keyspace_name(mutation.key())) > 0) continue;
+    keyspaces.push_back(get_keyspace_name(mutation.key()));
+    outcome.add_copies(make_outcome_copy(mutation.key(), request.outcome_key()));
+  }
 }
 
 }  // namespace
 
-std::vector<std::string_view> list_read_keys(const v1::CommitRequest& request) {
-  if (!request.read_keys().empty()) return {request.read_keys().begin(), request.read_keys().end()};
-  std::vector<std::string_view> keys;
-  keys.reserve(request.conditions_size());
-  for (const v1::Condition& condition : request.conditions()) keys.emplace_back(condition.key());
-  return keys;
+bool may_write_prefix(const RequestContext& caller, std::string_view prefix) {
+  return caller.write_prefixes == nullptr || caller.write_prefixes->empty() ||
+         std::ranges::any_of(*caller.write_prefixes,
+                             [&](const std::string& allowed) { return prefix.starts_with(allowed); });
+}
+
+std::vector<std::string> list_transaction_names(const RequestContext& caller,
+                                                const v1::CommitRequest& request) {
+  std::vector<std::string> names;
+  const bool has_outcome_key = !request.outcome_key().empty();
+  if (has_outcome_key && !request.mutations().empty()) names.push_back(request.outcome_key());
+  if (has_outcome_key && !request.uses_keyspace_names()) return names;
+  for (const v1::Mutation& mutation : request.mutations()) {
+    const std::string_view name = std::string_view(mutation.key()).substr(0, mutation.key().find('/') + 1);
+    if (std::ranges::count(names, name) > 0) continue;
+    if (may_write_prefix(caller, name)) {
+      names.emplace_back(name);
+    } else if (!has_outcome_key) {
+      return {};
+    }
+  }
+  return names;
 }
 
 wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::CommitRequest& request,
-                                            Timestamp age) {
+                                            const CommitOptions& options, Timestamp age) {
   wire::TransactionPlan plan;
   plan.set_age(age);
-  plan.set_condition_mode(get_condition_mode(request));
   absl::flat_hash_map<VolumeId, wire::Lock*> parts;
   parts.reserve(request.mutations_size() + request.conditions_size() + 1);
   const auto get_part = [&](VolumeId volume) -> wire::Lock& {
@@ -125,123 +127,71 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
     if (part == nullptr) (part = plan.add_parts())->set_volume(volume);
     return *part;
   };
-  // The hash does not depend on the volumes, so it survives a restore into another layout.
-  const auto add_operation = [&](std::string& operations, const auto& operation, bool is_hashed) {
-    const size_t offset = operations.size();
-    append_operation(operations, operation);
-    if (is_hashed)
-      plan.set_request_hash(
-          hash_operations(std::string_view(operations).substr(offset), plan.request_hash()));
-  };
+  uint64_t hash = 0;
   for (const v1::Mutation& mutation : request.mutations()) {
     locate_operation(map, mutation, [&](VolumeId volume, const v1::Mutation& located) {
-      add_operation(*get_part(volume).mutable_mutations(), located, true);
+      hash += add_operation(*get_part(volume).mutable_mutations(), located);
     });
-    add_write(*plan.mutable_writes(), mutation);
     if (mutation.has_add())
       plan.set_error_bytes(std::max<size_t>(plan.error_bytes(), kErrorOverheadBytes + mutation.key().size()));
     if (mutation.add().return_value())
       plan.set_result_bytes(plan.result_bytes() + estimate_result_bytes(mutation.key()));
   }
+  wire::StoredOutcome& outcome = *plan.mutable_outcome();
+  outcome.set_mutations_hash(hash);
   for (const v1::Condition& condition : request.conditions()) {
     locate_operation(map, condition, [&](VolumeId volume, const v1::Condition& located) {
-      add_operation(*get_part(volume).mutable_conditions(), located, !request.resend_may_change_conditions());
+      hash += add_operation(*get_part(volume).mutable_conditions(), located);
     });
   }
-  if (request.resend_may_change_conditions()) *plan.mutable_helper() = make_helper_summary(request);
-  if (request.mutations().empty() || request.transaction_id().empty()) return plan;
+  outcome.set_request_hash(hash);
 
-  for (const wire::Lock& part : plan.parts()) {
-    plan.set_format2_hash(
-        hash_operations(part.conditions(), hash_operations(part.mutations(), plan.format2_hash())));
-  }
-  if (request.undo_version() != 0) {
-    add_undo_fence(request.undo_version(),
-                   get_part(find_outcome_volume(map, request.mutations(0).key(), kUndoFenceId)));
-  }
-  plan.mutable_parts(0)->set_is_first_mutated(true);
-  for (const v1::Mutation& mutation : request.mutations())
-    get_part(find_outcome_volume(map, mutation.key(), request.transaction_id())).set_stores_outcome(true);
-  // A rerun of a transaction helper reads the same keys, but may mutate other keyspaces.
-  if (request.resend_may_change_conditions() && !request.omits_condition_keyspaces()) {
-    for (const std::string_view key : list_read_keys(request))
-      get_part(find_outcome_volume(map, key, request.transaction_id())).set_stores_outcome(true);
+  const std::string& id = request.transaction_id();
+  if (!options.names.empty()) {
+    if (request.undo_version() != 0) {
+      const OutcomeCellId fence{std::string(get_keyspace_name(request.mutations(0).key())),
+                                std::string(kUndoFenceId)};
+      add_undo_fence(request.undo_version(), get_part(find_outcome_volume(map, fence)));
+    }
+    describe_transaction(request, options.names, outcome);
+    for (const OutcomeCellId& cell : list_outcome_cells(id, outcome)) {
+      wire::Lock& part = get_part(find_outcome_volume(map, cell));
+      part.add_outcome_suffixes(cell.id.substr(id.size()));
+      part.set_request_attempt(request.attempt());
+      part.set_ignores_old_outcomes(options.ignores_old_outcomes);
+    }
   }
   for (wire::Lock& part : *plan.mutable_parts()) {
-    if (!part.mutations().empty() || part.stores_outcome()) part.set_transaction_id(request.transaction_id());
-    if (!part.mutations().empty() && may_have_format2_outcomes(map)) part.set_is_first_mutated(true);
+    if (!part.mutations().empty() || !part.outcome_suffixes().empty()) part.set_transaction_id(id);
   }
   return plan;
 }
 
-uint64_t compute_mutated_keys_filter(const v1::CommitRequest& request) {
-  uint64_t filter = 0;
-  for (const v1::Mutation& mutation : request.mutations()) filter |= compute_filter_bits(mutation.key());
-  return filter;
-}
-
-bool is_outcome_of(const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome) {
-  // Conditions may differ only if both requests allow it.
-  const auto [lower_mode, higher_mode] = std::minmax({plan.condition_mode(), outcome.condition_mode()});
-  if (lower_mode == wire::CONDITION_MODE_HASHED && higher_mode == wire::CONDITION_MODE_OMITTED) return false;
-  return outcome.request_hash() == plan.request_hash() || outcome.request_hash() == plan.format2_hash();
-}
-
-bool mutates_keyspace(const wire::StoredOutcome& outcome, std::string_view key) {
-  return has_mutation_in_keyspace(outcome, key);
-}
-
-bool may_mutate_key(const wire::StoredOutcome& outcome, std::string_view key) {
-  return outcome.mutated_keys() == 0 || (compute_filter_bits(key) & ~outcome.mutated_keys()) == 0;
-}
-
-bool has_same_read_keys(const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome) {
-  return plan.has_helper() && outcome.has_helper() &&
-         plan.helper().condition_keys_hash() == outcome.helper().condition_keys_hash();
-}
-
-bool has_unknown_read_keys(const wire::StoredOutcome& outcome) {
-  return outcome.condition_mode() == wire::CONDITION_MODE_UNSPECIFIED && !outcome.has_helper();
-}
-
-bool is_related_outcome(const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome,
-                        std::string_view key) {
-  if (plan.has_helper() && has_unknown_read_keys(outcome)) return true;
-  // The failure of a skipped round has no mutation, and counts only for runs of its helper.
-  if (outcome.has_helper() && outcome.helper().mutated_keyspaces() == 0)
-    return has_same_read_keys(plan, outcome);
-  const bool omits_keyspaces = plan.helper().omits_condition_keyspaces();
-  if (!plan.has_writes())
-    return has_same_read_keys(plan, outcome) && (!omits_keyspaces || has_mutation_in_keyspace(outcome, key));
-  return (has_mutation_in_keyspace(plan, key) && has_mutation_in_keyspace(outcome, key)) ||
-         (has_same_read_keys(plan, outcome) && !omits_keyspaces &&
-          !outcome.helper().omits_condition_keyspaces());
-}
-
-Error make_used_id_error(std::string_view transaction_id) {
-  return {ErrorCode::kAlreadyExists,
-          fmt::format("transactionId \"{}\" was already used for a different request, which may have "
-                      "committed; GetTransaction returns its outcome for a key that it mutates",
-                      transaction_id)};
+size_t count_outcome_cells(const wire::CommitRecord& record) {
+  size_t count = 0;
+  for (const wire::CommitRecord::Part& part : record.parts())
+    count += part.stores_outcome() ? std::max(part.outcome_suffixes_size(), 1) : 0;
+  return count;
 }
 
 size_t estimate_record_bytes(const wire::TransactionPlan& plan) {
+  const wire::StoredOutcome& outcome = plan.outcome();
   return estimate_part_bytes(plan.parts()) +
-         estimate_outcome_bytes(plan.parts(), plan.result_bytes(),
-                                plan.error_bytes() + estimate_prefix_bytes(plan));
+         estimate_outcome_bytes(outcome.names_size() + outcome.copies_size(), plan.result_bytes(),
+                                plan.error_bytes() + estimate_planned_bytes(outcome));
 }
 
 size_t estimate_record_bytes(const wire::TransactionPlan& plan, const wire::StoredOutcome& failure) {
-  return plan.parts_size() * kPartOverheadBytes +
-         estimate_outcome_bytes(plan.parts(), 0, failure.ByteSizeLong() + estimate_prefix_bytes(plan));
+  return estimate_part_bytes(plan.parts(), false) +
+         estimate_outcome_bytes(failure.names_size(), 0, failure.ByteSizeLong());
 }
 
 size_t estimate_record_bytes(const wire::CommitRecord& record) {
   const wire::StoredOutcome& outcome = record.outcome();
-  const bool is_committed = outcome.response().outcome() == v1::OUTCOME_COMMITTED;
   return estimate_part_bytes(record.parts()) +
-         estimate_outcome_bytes(record.parts(), estimate_result_bytes(outcome.response()),
-                                is_committed ? estimate_prefix_bytes(outcome) : outcome.ByteSizeLong());
+         estimate_outcome_bytes(
+             count_outcome_cells(record), estimate_result_bytes(outcome.response()),
+             is_committed(outcome) ? estimate_planned_bytes(outcome) : outcome.ByteSizeLong());
 }
 
 }  // namespace twinstore

@@ -36,7 +36,7 @@ void VolumeState::apply_commit(const wire::Commit& commit, CellBuffer& cells) {
   min_later_timestamp_ = std::max(min_later_timestamp_, commit.timestamp() - commit.later_commit_offset());
   for (const RecordWrite& write : WriteList(commit)) {
     cells.put(std::string(write.key), make_cell(write.version, write.value));
-    if (write.key < kFirstRecordKey) snapshots_.record_outcome(write.key, write.version, write.value);
+    if (write.is_outcome) snapshots_.record_outcome(write.key, write.version, write.value);
   }
   snapshots_.record_commit(commit.mutations(), commit.timestamp());
   if (commit.log() != 0) applied_.add_commit(commit);

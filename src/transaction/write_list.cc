@@ -19,8 +19,13 @@ WriteList::WriteList(const wire::Commit& commit) {
   }
   if (commit.outcome().empty()) return;
   value.set_data(commit.outcome());
-  writes_.push_back({generated_bytes_.emplace_front(make_outcome_key(commit.transaction_id())),
-                     commit.timestamp(), store_value(value)});
+  const std::string_view outcome = store_value(value);
+  const auto add_cell = [&](std::string_view suffix) {
+    std::string& key = generated_bytes_.emplace_front(make_outcome_key(commit.transaction_id()));
+    writes_.push_back({key.append(suffix), commit.timestamp(), outcome, true});
+  };
+  if (commit.outcome_suffixes().empty()) add_cell("");
+  for (const std::string& suffix : commit.outcome_suffixes()) add_cell(suffix);
 }
 
 std::string_view WriteList::store_value(const v1::Value& value) {

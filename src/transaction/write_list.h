@@ -14,6 +14,8 @@ struct RecordWrite {
   Timestamp version = 0;
   // In the encoding of append_value(). Empty deletes the record.
   std::string_view value;
+  // The commit's own outcome, which is not among its mutations.
+  bool is_outcome = false;
 };
 
 // The records that a commit writes, its stored outcome included. They refer to the list and to the commit.

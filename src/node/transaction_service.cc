@@ -1,0 +1,292 @@
+#include "node/transaction_service.h"
+
+#include "common/keys.h"
+#include "node/old_outcomes.h"
+#include "transaction/record_cell.h"
+#include "transaction/split_outcome.h"
+
+namespace twinstore {
+namespace {
+
+// A call starts again if a cell changes between its read and its write.
+constexpr int kMaxPassCount = 8;
+
+// Reports the answer of `verdict`, with the results that other keyspaces store for it.
+void report_verdict(const OutcomeBackend& backend, RequestContext context, Verdict verdict,
+                    Completion<v1::CommitResponse> done) {
+  if (verdict.state == NameState::kFree) {
+    v1::CommitResponse not_found;
+    not_found.set_outcome(v1::OUTCOME_NOT_FOUND);
+    return done(std::move(not_found));
+  }
+  if (!verdict.answer) return done(tl::unexpected(verdict.answer.error()));
+  wire::StoredOutcome& outcome = *verdict.answer;
+  if (outcome.result_keyspaces().empty())
+    return backend.report_outcome(context, std::move(outcome), std::move(done));
+  const std::vector<OutcomeCellId> all_cells =
+      list_outcome_cells(get_transaction_id(verdict.cell_id), outcome);
+  std::vector<OutcomeCellId> cells;
+  for (const std::string& keyspace : outcome.result_keyspaces()) {
+    // A restore into another cluster may have left the keyspace out.
+    if (backend.map.find_keyspace(keyspace) == nullptr) continue;
+    const auto cell = std::ranges::find(all_cells, keyspace, &OutcomeCellId::keyspace);
+    cells.push_back(cell != all_cells.end() ? *cell : OutcomeCellId{keyspace, verdict.cell_id});
+  }
+  outcome.mutable_response()->clear_results();
+  backend.read_cells(context, cells,
+                     [cells, whole = std::move(outcome),
+                      done = std::move(done)](const Result<std::vector<OutcomeCell>>& parts) mutable {
+                       if (!parts) return done(tl::unexpected(parts.error()));
+                       for (size_t index = 0; index < cells.size(); ++index) {
+                         if (const auto& part = (*parts)[index].outcome; part && is_same_commit(*part, whole))
+                           add_keyspace_results(*part, cells[index].keyspace, whole);
+                       }
+                       done(std::move(*whole.mutable_response()));
+                     });
+}
+
+// The cells of some names, and their verdict without the old outcomes.
+struct NameReading {
+  Verdict verdict;
+  bool has_old_outcome = false;
+  // Of the first name's cell.
+  Timestamp version = 0;
+};
+
+void read_names(const OutcomeBackend& backend, RequestContext context, const std::string& transaction_id,
+                const std::vector<std::string>& names, std::optional<wire::StoredOutcome> request,
+                Completion<NameReading> done) {
+  std::vector<OutcomeCellId> ids;
+  ids.reserve(names.size());
+  for (const std::string& name : names) ids.push_back(make_name_cell(transaction_id, name));
+  backend.read_cells(context, ids,
+                     [ids, request = std::move(request),
+                      done = std::move(done)](const Result<std::vector<OutcomeCell>>& cells) {
+                       if (!cells) return done(tl::unexpected(cells.error()));
+                       NameReading reading{.version = cells->empty() ? 0 : cells->front().version};
+                       for (size_t index = 0; index < ids.size(); ++index) {
+                         const std::optional<wire::StoredOutcome>& outcome = (*cells)[index].outcome;
+                         if (!outcome) continue;
+                         reading.has_old_outcome |= is_old_outcome(*outcome);
+                         if (!is_old_outcome(*outcome))
+                           reading.verdict = choose_verdict(
+                               std::move(reading.verdict),
+                               judge_outcome(ids[index].id, *outcome, request ? &*request : nullptr));
+                       }
+                       done(std::move(reading));
+                     });
+}
+
+class CommitCall : public std::enable_shared_from_this<CommitCall> {
+ public:
+  CommitCall(const OutcomeBackend& backend, RequestContext context, v1::CommitRequest request,
+             Result<> permission, Completion<v1::CommitResponse> done)
+      : backend_(backend),
+        context_(context),
+        request_(std::move(request)),
+        permission_(std::move(permission)),
+        done_(std::move(done)),
+        options_{.names = list_transaction_names(context_, request_)} {}
+
+  void start() {
+    if (request_.mutations().empty()) return run_request();
+    if (options_.names.empty()) {
+      permission_ = make_error(
+          ErrorCode::kInvalidArgument,
+          "outcomeKey is required, because the token may not write the whole of each mutated "
+          "keyspace; set it to a key that the token may write, and send the same one in every resend");
+    }
+    permission_ && !needs_old_outcomes(backend_.map, request_) ? run_request() : read_outcomes();
+  }
+
+ private:
+  void run_request() {
+    backend_.commit(context_, request_, options_,
+                    [self = shared_from_this()](Result<v1::CommitResponse> result, bool is_stored) {
+                      if (!is_stored) return self->handle_result(std::move(result));
+                      self->may_have_committed_ |= result->outcome() == v1::OUTCOME_COMMITTED;
+                      self->read_outcomes();
+                    });
+  }
+
+  void handle_result(Result<v1::CommitResponse> result) {
+    if (result || result.error().code != ErrorCode::kFailedPrecondition) return done_(std::move(result));
+    // A restore's refusal can arrive before the vote that has a stored outcome.
+    permission_ = tl::unexpected(result.error());
+    read_outcomes();
+  }
+
+  void read_outcomes() {
+    if (++pass_count_ > kMaxPassCount) return report_error(make_cell_conflict_error());
+    wire::StoredOutcome planned = make_transaction_plan(backend_.map, request_, options_, 0).outcome();
+    read_names(backend_, context_, request_.transaction_id(), options_.names, std::move(planned),
+               [self = shared_from_this()](Result<NameReading> reading) {
+                 reading ? self->add_old_outcomes(std::move(*reading)) : self->report_error(reading.error());
+               });
+  }
+
+  void add_old_outcomes(NameReading reading) {
+    if (reading.verdict.has_commit() ||
+        !(reading.has_old_outcome || needs_old_outcomes(backend_.map, request_) ||
+          (options_.names.empty() && may_have_old_outcomes(backend_.map))))
+      return apply_verdict(std::move(reading.verdict));
+    options_.ignores_old_outcomes = true;
+    judge_old_outcomes(
+        backend_, context_, request_, options_.names,
+        [self = shared_from_this(), verdict = std::move(reading.verdict)](Result<Verdict> old) {
+          old ? self->apply_verdict(choose_verdict(verdict, std::move(*old)))
+              : self->report_error(old.error());
+        });
+  }
+
+  void apply_verdict(Verdict verdict) {
+    if (verdict.state == NameState::kFree)
+      return permission_ ? run_request() : report_error(permission_.error());
+    const bool is_own_commit = verdict.has_commit() && verdict.answer;
+    report_verdict(backend_, context_, std::move(verdict),
+                   [self = shared_from_this(), is_own_commit](Result<v1::CommitResponse> response) {
+                     !response&& is_own_commit ? self->report_error(response.error())
+                                               : self->done_(std::move(response));
+                   });
+  }
+
+  void report_error(Error error) const {
+    if (may_have_committed_) error = {ErrorCode::kUnknown, error.message + "; resend the same request"};
+    done_(tl::unexpected(std::move(error)));
+  }
+
+  const OutcomeBackend& backend_;
+  const RequestContext context_;
+  const v1::CommitRequest request_;
+  Result<> permission_;
+  const Completion<v1::CommitResponse> done_;
+  CommitOptions options_;
+  int pass_count_ = 0;
+  // An owner has a commit, which may be of this call, so "nothing applied" cannot be promised.
+  bool may_have_committed_ = false;
+};
+
+class LookupCall : public std::enable_shared_from_this<LookupCall> {
+ public:
+  LookupCall(const OutcomeBackend& backend, RequestContext context, v1::GetTransactionRequest request,
+             Completion<v1::CommitResponse> done)
+      : backend_(backend), context_(context), request_(std::move(request)), done_(std::move(done)) {}
+
+  void start() {
+    if (++pass_count_ > kMaxPassCount) return done_(tl::unexpected(make_cell_conflict_error()));
+    std::vector<std::string> names{get_key()};
+    if (is_by_mutated_key()) names.front() = std::string(get_keyspace_name(get_key())) + '/';
+    read_names(backend_, context_, request_.transaction_id(), names, std::nullopt,
+               bind_step(&LookupCall::add_old_outcomes));
+  }
+
+ private:
+  // Returns a completion that passes a value to `step`, and an error to the caller.
+  template <typename Value>
+  Completion<Value> bind_step(void (LookupCall::*step)(Value)) {
+    return [self = shared_from_this(), step](Result<Value> value) {
+      value ? std::invoke(step, self, std::move(*value)) : self->done_(tl::unexpected(value.error()));
+    };
+  }
+
+  [[nodiscard]] bool is_by_mutated_key() const { return request_.outcome_key().empty(); }
+  [[nodiscard]] const std::string& get_key() const {
+    return is_by_mutated_key() ? request_.key() : request_.outcome_key();
+  }
+
+  void add_old_outcomes(NameReading reading) {
+    verdict_ = std::move(reading.verdict);
+    cell_version_ = reading.version;
+    if (verdict_.has_commit() || !(reading.has_old_outcome || may_have_old_outcomes(backend_.map)))
+      return add_verdict({});
+    judge_old_outcomes(backend_, context_, request_.transaction_id(), get_key(),
+                       bind_step(&LookupCall::add_verdict));
+  }
+
+  void add_verdict(Verdict verdict) {
+    verdict_ = choose_verdict(std::move(verdict_), std::move(verdict));
+    if (request_.abort_if_absent() && verdict_.state < NameState::kAborted) return store_abort();
+    if (!is_by_mutated_key() || verdict_.has_commit()) return report_answer();
+    scan_cells(make_outcome_key(request_.transaction_id()) + '\0');
+  }
+
+  void store_abort() {
+    wire::StoredOutcome outcome;
+    outcome.add_names(get_key());
+    outcome.set_is_aborted(true);
+    outcome.mutable_response()->set_outcome(v1::OUTCOME_ABORTED);
+    v1::CommitRequest write;
+    add_cell_write(make_name_cell(request_.transaction_id(), get_key()), cell_version_, outcome, write);
+    backend_.commit(context_, write, {},
+                    [self = shared_from_this(), aborted = outcome.response()](
+                        const Result<v1::CommitResponse>& result, bool) {
+                      if (!result) return self->done_(result);
+                      result->outcome() == v1::OUTCOME_COMMITTED ? self->done_(aborted) : self->start();
+                    });
+  }
+
+  // Reads the id's other cells in the keyspace of the mutated key. Each commit that mutated it has one.
+  void scan_cells(std::string start_key) {
+    v1::ScanRequest scan;
+    scan.set_outcome_keyspace(std::string(get_keyspace_name(get_key())));
+    scan.set_start_key(std::move(start_key));
+    scan.set_end_key(make_outcome_key(request_.transaction_id()) + '\x01');
+    scan.set_single_page(true);
+    RequestContext context = context_;
+    // A report's scan may be stale.
+    if (context.priority == WorkClass::kReport) context.priority = WorkClass::kBatch;
+    backend_.scan(context, scan, bind_step(&LookupCall::add_page));
+  }
+
+  void add_page(v1::ScanResponse page) {  // NOLINT(performance-unnecessary-value-param): see bind_step()
+    const std::string own_cell_id = make_name_cell(request_.transaction_id(), get_key()).id;
+    for (const v1::Record& record : page.records()) {
+      const std::string cell_id = record.key().substr(kFirstOutcomeKey.size());
+      const std::optional<wire::StoredOutcome> outcome = decode_outcome(record);
+      if (!outcome || is_old_outcome(*outcome) ||
+          (cell_id != own_cell_id &&
+           !find_write_state(decode_spans(*outcome), KeyRange::from_key(get_key()))))
+        continue;
+      Verdict verdict = judge_outcome(cell_id, *outcome, nullptr);
+      if (verdict.has_commit() && verdict_.has_commit())
+        verdict = make_uncertain_verdict(cell_id, *outcome,
+                                         "so did another transaction with that id and key; pass outcomeKey");
+      if (verdict.has_commit() || cell_id == own_cell_id)
+        verdict_ = choose_verdict(std::move(verdict_), std::move(verdict));
+    }
+    if (!page.next_start_key().empty()) return scan_cells(page.next_start_key());
+    if (verdict_.state != NameState::kFailed || !verdict_.answer->has_outcome_key()) return report_answer();
+    // A later attempt may have mutated other keyspaces, and so have left this failure in place.
+    v1::GetTransactionRequest by_name;
+    by_name.set_transaction_id(request_.transaction_id());
+    by_name.set_outcome_key(verdict_.answer->names(0));
+    if (backend_.map.find_keyspace(get_keyspace_name(by_name.outcome_key())) == nullptr)
+      return report_answer();
+    look_up_transaction(backend_, context_, std::move(by_name), done_);
+  }
+
+  void report_answer() { report_verdict(backend_, context_, std::move(verdict_), done_); }
+
+  const OutcomeBackend& backend_;
+  const RequestContext context_;
+  const v1::GetTransactionRequest request_;
+  const Completion<v1::CommitResponse> done_;
+  Verdict verdict_;
+  Timestamp cell_version_ = 0;
+  int pass_count_ = 0;
+};
+
+}  // namespace
+
+void commit_transaction(const OutcomeBackend& backend, RequestContext context, v1::CommitRequest request,
+                        Result<> permission, Completion<v1::CommitResponse> done) {
+  std::make_shared<CommitCall>(backend, context, std::move(request), std::move(permission), std::move(done))
+      ->start();
+}
+
+void look_up_transaction(const OutcomeBackend& backend, RequestContext context,
+                         v1::GetTransactionRequest request, Completion<v1::CommitResponse> done) {
+  std::make_shared<LookupCall>(backend, context, std::move(request), std::move(done))->start();
+}
+
+}  // namespace twinstore
