@@ -44,7 +44,7 @@ def save_customer(client: Client, site: str, customer_id: str, surname: str, giv
                 mutations.append(Delete(former_key))
         return mutations
 
-    client.run_transaction([customer_key], build_mutations)
+    client.run_transaction([customer_key], build_mutations, outcome_key=customer_key)
 
 
 def main() -> None:

@@ -32,7 +32,7 @@ def register_vehicle(client: Client, site: str, office: str, vin: str, plate: st
             Add(f"{site}/ledger/{office}", FEE_CENTS),
         ]
 
-    client.run_transaction([plate_key, vehicle_key], build_mutations)
+    client.run_transaction([plate_key, vehicle_key], build_mutations, outcome_key=plate_key)
 
 
 def main() -> None:

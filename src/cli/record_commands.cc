@@ -1,6 +1,9 @@
-// twinstore get, scan, put, delete and commit.
+// twinstore get, scan, put, delete, commit and transaction.
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+
+#include <cstring>
 
 #include "cli/client_command.h"
 #include "cli/command.h"
@@ -17,6 +20,8 @@ namespace {
 struct WriteArguments {
   std::shared_ptr<ClientArguments> client;
   std::string transaction_id;
+  std::string outcome_key;
+  std::optional<uint32_t> attempt;
   std::string key;
   std::optional<uint64_t> expected_version;
   std::optional<std::string> text;
@@ -80,13 +85,54 @@ Result<int> scan_records(const ClientArguments& arguments, v1::ScanRequest reque
   return 0;
 }
 
+void print_outcome(const v1::CommitResponse& response) {
+  if (response.outcome() == v1::OUTCOME_NOT_FOUND) {
+    fmt::print("no outcome is stored; a request in transit can still commit\n");
+  } else if (response.outcome() == v1::OUTCOME_ABORTED) {
+    fmt::print("aborted; it has not committed, and never will\n");
+  } else if (response.outcome() != v1::OUTCOME_COMMITTED) {
+    fmt::print("{}\n", response.conflicts().empty() ? "this attempt has already failed"
+                                                    : "condition failed; the current records are:");
+    for (const v1::Record& record : response.conflicts()) print_record(record);
+  } else {
+    fmt::print(
+        "committed version {} on {}\n", response.version(),
+        response.durability() == v1::DURABILITY_TWO_SITES ? "two sites" : "two disk groups of one site");
+    for (const auto& result : response.results()) {
+      fmt::print("{}\t{}\n", absl::Utf8SafeCEscape(result.key()), result.value());
+    }
+  }
+}
+
+// Returns the options with which a second command sends `request` under its name.
+std::string format_name_options(const v1::CommitRequest& request) {
+  // Control characters are escaped, so that a key cannot drive the terminal.
+  const auto quote_for_shell = [](const std::string& text) {
+    const std::string escaped = absl::Utf8SafeCEscape(text);
+    if (escaped != text) return "$'" + escaped + "'";
+    const auto is_plain = [](char c) { return absl::ascii_isalnum(c) || std::strchr("/._-", c) != nullptr; };
+    return std::ranges::all_of(text, is_plain) ? text : "'" + text + "'";
+  };
+  std::string options = "--transaction-id " + quote_for_shell(request.transaction_id());
+  if (!request.outcome_key().empty()) options += " --outcome-key " + quote_for_shell(request.outcome_key());
+  return options;
+}
+
 Result<int> commit_request(const WriteArguments& arguments, v1::CommitRequest request) {
   const auto client = arguments.client->create_client();
   if (!client) return tl::unexpected(client.error());
   if (!arguments.transaction_id.empty()) request.set_transaction_id(arguments.transaction_id);
-  if (request.transaction_id().empty()) request.set_transaction_id((*client)->generate_transaction_id());
-  const std::string advice = fmt::format(
-      "Run the command again with --transaction-id {}; it applies at most once.", request.transaction_id());
+  if (!arguments.outcome_key.empty()) request.set_outcome_key(arguments.outcome_key);
+  if (arguments.attempt) request.set_attempt(*arguments.attempt);
+  const bool is_id_generated = request.transaction_id().empty();
+  if (is_id_generated) request.set_transaction_id((*client)->generate_transaction_id());
+  // With the caller's id, a key chosen here could differ between runs, and both would commit.
+  if (is_id_generated && request.outcome_key().empty() && !request.mutations().empty()) {
+    request.set_outcome_key(request.mutations(0).key());
+    request.set_uses_keyspace_names(true);
+  }
+  const std::string advice =
+      fmt::format("Run the command again with {}; it applies at most once.", format_name_options(request));
   exit_on_termination(advice);
   auto response = (*client)->commit(request, arguments.client->get_call_options());
   if (!response) {
@@ -96,20 +142,26 @@ Result<int> commit_request(const WriteArguments& arguments, v1::CommitRequest re
   const bool is_committed = response->outcome() == v1::OUTCOME_COMMITTED;
   if (arguments.client->is_json) {
     print_json(*response);
-  } else if (!is_committed) {
-    fmt::print("condition failed; the current records are:\n");
-    for (const v1::Record& record : response->conflicts()) print_record(record);
-  } else if (request.mutations().empty()) {
+  } else if (is_committed && request.mutations().empty()) {
     fmt::print("all conditions hold\n");
   } else {
-    fmt::print(
-        "committed version {} on {}\n", response->version(),
-        response->durability() == v1::DURABILITY_TWO_SITES ? "two sites" : "two disk groups of one site");
-    for (const auto& result : response->results()) {
-      fmt::print("{}\t{}\n", absl::Utf8SafeCEscape(result.key()), result.value());
-    }
+    print_outcome(*response);
   }
+  if (response->has_next_attempt() && !is_id_generated)
+    fmt::print(stderr, "To try this id again, give --attempt {}\n", response->next_attempt());
   return is_committed ? 0 : kExitConditionFailed;
+}
+
+Result<int> settle_transaction(const ClientArguments& arguments, const v1::GetTransactionRequest& request) {
+  const auto client = arguments.create_client();
+  if (!client) return tl::unexpected(client.error());
+  if (request.abort_if_absent()) exit_on_termination("Run the command again.");
+  const auto response = (*client)->get_transaction(request, arguments.get_call_options());
+  if (!response && request.abort_if_absent()) return report_write_error(response.error());
+  if (!response) return tl::unexpected(response.error());
+  arguments.is_json ? print_json(*response) : print_outcome(*response);
+  const v1::Outcome expected = request.abort_if_absent() ? v1::OUTCOME_ABORTED : v1::OUTCOME_COMMITTED;
+  return response->outcome() == expected ? 0 : kExitConditionFailed;
 }
 
 Result<int> commit_mutation(const WriteArguments& arguments, v1::Mutation mutation) {
@@ -167,8 +219,15 @@ std::shared_ptr<WriteArguments> add_write_options(CLI::App& command, bool has_ke
   }
   command.add_option("--transaction-id", arguments->transaction_id, "Applies at most once; random if unset")
       ->check(check_nonempty_value);
+  command
+      .add_option("--outcome-key", arguments->outcome_key,
+                  "With the id, names the transaction: a key that the token may write")
+      ->check(check_nonempty_value);
+  command.add_option("--attempt", arguments->attempt, "After a failed condition, the next attempt's number")
+      ->check(CLI::NonNegativeNumber);
   command.footer(
-      "Exit codes: 0 committed, 1 error with nothing applied, 2 condition failed, 3 outcome unknown.");
+      "Exit codes: 0 committed, 1 error with nothing applied, 2 condition failed or aborted, 3 outcome "
+      "unknown.");
   arguments->client = add_client_options(command);
   return arguments;
 }
@@ -192,8 +251,28 @@ void add_read_commands(CLI::App& app) {
   });
 }
 
+void add_transaction_commands(CLI::App& app) {
+  CLI::App& group = get_command_group(app, "transaction", "Settle a transaction whose outcome is unknown");
+  const auto add_command = [&](const char* name, const char* description, bool should_abort) {
+    CLI::App* command = group.add_subcommand(name, description);
+    auto request = std::make_shared<v1::GetTransactionRequest>();
+    request->set_abort_if_absent(should_abort);
+    command->add_option("ID", *request->mutable_transaction_id(), "The transaction id")->required();
+    command
+        ->add_option("--outcome-key", *request->mutable_outcome_key(),
+                     "Its outcome key, or KEYSPACE/ of a mutation if it has none")
+        ->required();
+    set_action(*command, [request, arguments = add_client_options(*command)] {
+      return settle_transaction(*arguments, *request);
+    });
+  };
+  add_command("show", "Print a transaction's outcome; exit code 2 unless it has committed", false);
+  add_command("abort", "Ensure that a transaction never commits; exit code 2 if it has", true);
+}
+
 void add_record_commands(CLI::App& app) {
   add_read_commands(app);
+  add_transaction_commands(app);
 
   CLI::App* put = app.add_subcommand("put", "Write one record");
   const auto put_arguments = add_write_options(*put, true);

@@ -208,12 +208,7 @@ Result<std::map<std::string, uint32_t>> BlockingClient::get_volume_counts(CallOp
   if (!list) return tl::unexpected(list.error());
   std::map<std::string, uint32_t> counts;
   for (const auto& keyspace : list->keyspaces()) counts[keyspace.name()] = keyspace.volume_count();
-  if (!counts.empty()) return counts;
-  // Release 0.2.0 lists its keyspaces only in the routes.
-  return get_routes(options).map([&](const v1::GetRoutesResponse& routes) {
-    for (const auto& keyspace : routes.keyspaces()) counts[keyspace.name()] = keyspace.owners_size();
-    return counts;
-  });
+  return counts;
 }
 
 Result<v1::GetStatisticsResponse> BlockingClient::get_statistics(CallOptions options) {

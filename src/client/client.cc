@@ -65,8 +65,10 @@ void Client::commit(const v1::CommitRequest& request, CallOptions options,
 
 void Client::get_transaction(const v1::GetTransactionRequest& request, CallOptions options,
                              Completion<v1::CommitResponse> done) {
-  dispatcher_->start_call(make_record_call("GetTransaction", request, request.key()), options,
-                          decode_response(std::move(done)));
+  const std::string& key = request.outcome_key().empty() ? request.key() : request.outcome_key();
+  CallRequest call = make_record_call("GetTransaction", request, key);
+  call.is_read_only = !request.abort_if_absent();
+  dispatcher_->start_call(std::move(call), options, decode_response(std::move(done)));
 }
 
 void Client::scan(const v1::ScanRequest& request, CallOptions options, Completion<v1::ScanResponse> done) {

@@ -8,7 +8,6 @@
 #include <string>
 
 #include "client/client_config.h"
-#include "client/round_cache.h"
 #include "common/connect_protocol.h"
 #include "common/http.h"
 #include "common/ids.h"
@@ -78,6 +77,7 @@ class Client {
   void get(const v1::GetRequest& request, CallOptions options, Completion<v1::GetResponse> done);
   // Every attempt carries the same transaction id. After an unknown outcome, call again with `request`.
   void commit(const v1::CommitRequest& request, CallOptions options, Completion<v1::CommitResponse> done);
+  // With `abort_if_absent` it is a write, whose outcome can be unknown.
   void get_transaction(const v1::GetTransactionRequest& request, CallOptions options,
                        Completion<v1::CommitResponse> done);
   // Reads one page. Pass its next_page_token as the next request's page_token.
@@ -102,7 +102,6 @@ class Client {
   std::string generate_transaction_id();
 
   [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
-  [[nodiscard]] RoundCache& get_round_cache() { return round_cache_; }
   [[nodiscard]] const ClientStatistics& get_statistics() const;
 
  private:
@@ -124,7 +123,6 @@ class Client {
   Runtime& runtime_;
   std::unique_ptr<CallDispatcher> dispatcher_;
   const bool verifies_unconfirmed_replies_;
-  RoundCache round_cache_;
 };
 
 }  // namespace twinstore

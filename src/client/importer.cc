@@ -229,15 +229,16 @@ Result<Importer::BatchResult> Importer::commit_rows(std::span<const Row> rows) {
   }
   if (result.counts.written_count == 0) return result;
   first_request.set_transaction_id(job_id_ + client_.generate_transaction_id());
+  // The batch's own volume then holds its outcome.
+  first_request.set_outcome_key(rows.front().record.key());
   const auto commit_batch = [&]() -> Result<v1::CommitResponse> {
     Result<v1::CommitResponse> response = client_.commit(first_request, options_);
     if (!response || response->outcome() == v1::OUTCOME_COMMITTED) return response;
     Transaction transaction;
     transaction.id = job_id_ + client_.generate_transaction_id();
+    transaction.outcome_key = first_request.outcome_key();
     for (const Row& row : rows) transaction.keys.push_back(row.record.key());
     transaction.build_mutations = [&](const v1::GetResponse& stored, v1::CommitRequest& request) -> Result<> {
-      // The id is never run again, so the keyspaces of skipped rows need no outcome.
-      request.set_omits_condition_keyspaces(true);
       plan_from_read(stored, request);
       return {};
     };

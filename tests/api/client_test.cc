@@ -301,10 +301,10 @@ TEST_F(ClientTest, BusyReadWhoseRetryTimesOutFailsAsBusy) {
 }
 
 TEST_F(ClientTest, UnknownOutcomeOfATransactionNamesItsGeneratedId) {
-  std::string round_id;
-  const auto build_mutations = [&](const v1::GetResponse&, v1::CommitRequest& round) -> Result<> {
-    round_id = round.transaction_id();
-    *round.mutable_mutations() = request.mutations();
+  std::string generated_id;
+  const auto build_mutations = [&](const v1::GetResponse&, v1::CommitRequest& built) -> Result<> {
+    generated_id = built.transaction_id();
+    *built.mutable_mutations() = request.mutations();
     set_both_sites({.is_silent = true});
     return {};
   };
@@ -312,7 +312,7 @@ TEST_F(ClientTest, UnknownOutcomeOfATransactionNamesItsGeneratedId) {
   run_transaction(*client, {"", {"north/key"}, build_mutations}, {}, store_result(result));
   runtime.advance_time(4s);
   ASSERT_FALSE(result);
-  EXPECT_THAT(result.error().message + ".1", testing::EndsWith(" " + round_id));
+  EXPECT_THAT(result.error().message, testing::EndsWith("key \"north/key\" and the id " + generated_id));
 }
 
 TEST_F(ClientTest, RefusedConnectionsApplyNothing) {
@@ -333,6 +333,21 @@ TEST_F(ClientTest, AnyAmbiguousAttemptMakesTheOutcomeUnknown) {
       EXPECT_TRUE(is_outcome_unknown(commit().error())) << get_error_code_name(later);
     }
   }
+}
+
+TEST_F(ClientTest, RefusalAfterAnUnansweredAbortIsAnUnknownOutcome) {
+  set_both_sites({.error = Error{.code = ErrorCode::kUnavailable}});
+  nodes[kOwner].error = Error{.code = ErrorCode::kUnknown};
+  v1::GetTransactionRequest abort;
+  abort.set_outcome_key("north/key");
+  abort.set_abort_if_absent(true);
+  Result<v1::CommitResponse> result;
+  client->get_transaction(abort, {}, store_result(result));
+  runtime.advance_time(1ms);
+  nodes[kOwner].error->code = ErrorCode::kUnavailable;
+  runtime.advance_time(4s);
+  EXPECT_EQ(calls.front().first, kOwner);
+  EXPECT_TRUE(is_outcome_unknown(result.error()));
 }
 
 TEST_F(ClientTest, DoesNotRetryARefusal) {
@@ -368,7 +383,7 @@ TEST_F(ClientTest, MutatingAdminCallAvoidsASilentSite) {
   EXPECT_EQ(calls.size(), 1);
 }
 
-TEST_F(ClientTest, TransactionRereadsWithANewIdAfterAConflict) {
+TEST_F(ClientTest, TransactionRereadsAndSendsTheNextAttemptAfterAConflict) {
   uint64_t version = 0;
   std::vector<std::string> commits;
   build_body = [&](const HttpRequest& http_request) {
@@ -378,9 +393,11 @@ TEST_F(ClientTest, TransactionRereadsWithANewIdAfterAConflict) {
       return response.SerializeAsString();
     }
     EXPECT_TRUE(request.ParseFromString(http_request.body));
-    commits.push_back(fmt::format("{} at {}", request.transaction_id(), request.conditions(0).version()));
+    commits.push_back(fmt::format("{} {} {} at {}", request.transaction_id(), request.outcome_key(),
+                                  request.attempt(), request.conditions(0).version()));
     v1::CommitResponse response;
     response.set_outcome(version < 2 ? v1::OUTCOME_CONDITION_FAILED : v1::OUTCOME_COMMITTED);
+    response.set_next_attempt(7);
     return response.SerializeAsString();
   };
   Result<v1::CommitResponse> result;
@@ -394,7 +411,7 @@ TEST_F(ClientTest, TransactionRereadsWithANewIdAfterAConflict) {
                   {}, store_result(result));
   runtime.advance_time(4s);
   EXPECT_EQ(result->outcome(), v1::OUTCOME_COMMITTED);
-  EXPECT_THAT(commits, ElementsAre("renewal.1 at 1", "renewal.2 at 2"));
+  EXPECT_THAT(commits, ElementsAre("renewal north/key 1 at 1", "renewal north/key 7 at 2"));
 }
 
 }  // namespace

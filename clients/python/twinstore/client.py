@@ -8,7 +8,7 @@ import sys
 import threading
 import time
 import uuid
-from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from typing import Self
 
 from .dispatcher import ClientConfig, Dispatcher, Priority
@@ -20,13 +20,13 @@ from .records import (
     Mutation,
     Page,
     Record,
+    TransactionName,
     check_mutations,
     decode_change_page,
     decode_commit_result,
     decode_record,
     encode_commit_request,
 )
-from .round_cache import Round, RoundCache
 from .type_check import check_argument_types
 
 # The server releases a snapshot after this long without a page.
@@ -43,6 +43,15 @@ def is_content_error(error: Exception) -> bool:
     return isinstance(error, TypeError | UnicodeEncodeError)
 
 
+@contextlib.contextmanager
+def name_errors(transaction_id: str, outcome_key: str) -> Iterator[None]:
+    try:
+        yield
+    except TwinstoreError as error:
+        error.transaction_id, error.outcome_key = transaction_id, outcome_key
+        raise
+
+
 @check_argument_types
 class Client:
     """A thread-safe and fork-safe, blocking client. Each call fails over and retries for `timeout` seconds.
@@ -53,7 +62,6 @@ class Client:
     def __init__(self, config: ClientConfig, *, priority: Priority | None = None, timeout: float = 3) -> None:
         self._dispatcher = Dispatcher(config, priority)
         self._timeout = timeout
-        self._round_cache = RoundCache()
 
     def __enter__(self) -> Self:
         return self
@@ -75,29 +83,42 @@ class Client:
         conditions: Mapping[str, int] | None = None,
         *,
         transaction_id: str | None = None,
+        outcome_key: str | None = None,
+        attempt: int = 0,
         timeout: float | None = None,
     ) -> CommitResult:
         """Applies `mutations` if each key in `conditions` has that version.
 
-        A `transaction_id` takes effect at most once per keyspace within 24 hours.
+        A `transaction_id` commits at most once with its `outcome_key`, or without one, once in each keyspace.
         """
-        request = encode_commit_request(transaction_id or uuid.uuid4().hex, conditions or {}, list(mutations))
-        return self._send_commit(request, timeout)
-
-    def _send_commit(self, request: JsonObject, timeout: float | None) -> CommitResult:
-        try:
+        mutations = list(mutations)
+        first_key = mutations[0].key if mutations else ""
+        # With the caller's id, a key chosen here could differ between runs, and both would commit.
+        name = TransactionName(transaction_id or uuid.uuid4().hex, outcome_key or "")
+        if not transaction_id and not outcome_key:
+            name = TransactionName(name.transaction_id, first_key, uses_keyspace_names=True)
+        request = encode_commit_request(name, attempt, conditions or {}, mutations)
+        with name_errors(name.transaction_id, name.outcome_key or "".join(first_key.partition("/")[:2])):
             return decode_commit_result(self._call_record_method("Commit", request, timeout))
-        except TwinstoreError as error:
-            error.transaction_id = request["transactionId"]
-            raise
 
     def get_transaction(
-        self, transaction_id: str, first_mutation_key: str, *, timeout: float | None = None
+        self,
+        transaction_id: str,
+        first_mutation_key: str = "",
+        *,
+        outcome_key: str = "",
+        timeout: float | None = None,
     ) -> CommitResult | None:
-        """Returns the stored outcome, or None if there is none yet."""
-        request = {"transactionId": transaction_id, "key": first_mutation_key}
+        """Returns the stored outcome, or None if there is none yet. Give `outcome_key`, or else any mutated key."""
+        request = {"transactionId": transaction_id, "key": first_mutation_key, "outcomeKey": outcome_key}
         response = self._call_record_method("GetTransaction", request, timeout)
         return None if response["outcome"] == "OUTCOME_NOT_FOUND" else decode_commit_result(response)
+
+    def abort_transaction(self, transaction_id: str, outcome_key: str, *, timeout: float | None = None) -> CommitResult:
+        """Returns the transaction's commit, or else ensures that it never commits."""
+        request = {"transactionId": transaction_id, "outcomeKey": outcome_key, "abortIfAbsent": True}
+        with name_errors(transaction_id, outcome_key):
+            return decode_commit_result(self._call_record_method("GetTransaction", request, timeout))
 
     def scan(
         self, prefix: str = "", *, start_key: str = "", end_key: str = "", page_size: int = 1000
@@ -180,102 +201,84 @@ class Client:
         build_mutations: Callable[[list[Record]], Sequence[Mutation]],
         *,
         transaction_id: str | None = None,
+        outcome_key: str | None = None,
     ) -> CommitResult:
         """Reads `keys`, commits `build_mutations(records)` if none has changed, and otherwise starts again.
 
-        `build_mutations` runs once per round, so it must have no side effects. Round N commits with the id
-        "<transaction_id>.<N>". The client's timeout covers all rounds. If an earlier run with this id committed, a
-        run with the same mutations returns that commit, and any other raises "already_exists". To settle an unknown
-        outcome, run it again with the error's `transaction_id`.
+        `build_mutations` must have no side effects. Its exception is raised only if its records are consistent;
+        mutations that are invalid, or that the token may not write, count as one. The client's timeout covers all
+        attempts.
 
-        An exception from `build_mutations` is raised if its records are consistent; otherwise another round starts.
-        If an earlier run has committed, "already_exists" replaces it. The same holds for the error of mutations that
-        are invalid, or that the token may not write.
+        `outcome_key` is by default the first of `keys`. If an earlier run with it and `transaction_id` committed, a
+        run with the same mutations returns that commit, and one with others or an exception raises "already_exists".
         """
-        run_id = transaction_id or uuid.uuid4().hex
-        try:
-            return self._run_rounds(run_id, list(keys), build_mutations, is_id_generated=not transaction_id)
-        except TwinstoreError as error:
-            if error.code != "already_exists":
-                error.transaction_id = run_id
-            raise
+        keys = list(keys)
+        name = TransactionName(
+            transaction_id or uuid.uuid4().hex, outcome_key or next(iter(keys), ""), uses_keyspace_names=not outcome_key
+        )
+        with name_errors(name.transaction_id, name.outcome_key):
+            return self._run_attempts(name, keys, build_mutations, is_id_generated=not transaction_id)
 
-    def _run_rounds(
+    def _run_attempts(
         self,
-        run_id: str,
-        keys: Sequence[str],
+        name: TransactionName,
+        keys: list[str],
         build_mutations: Callable[[list[Record]], Sequence[Mutation]],
         *,
         is_id_generated: bool,
     ) -> CommitResult:
         deadline = time.monotonic() + self._timeout
-        cached_round = self._round_cache.find_round(run_id, keys)
-        # A rerun starts at round 1 too, because a restore or an expiry may have changed an earlier round's outcome.
-        round_number = 1
-        for round_count in itertools.count(1):
-            if cached_round and round_number > cached_round.number:
-                cached_round = None
-            current_round = cached_round or Round(round_number, tuple(self._read_round(keys, deadline)))
-            # A Get of several keys is no snapshot, and a cached record may be outdated.
-            is_consistent = len(keys) == 1 and not cached_round
-            round_id = f"{run_id}.{round_number}"
-            conditions = {record.key: record.version for record in current_round.records}
-            round_fields = {"resendMayChangeConditions": True, "roundNumber": round_number}
-            build_error = None
+        # A node looks for the commits of an older release's helpers only from attempt 1 on.
+        attempt = 1
+        for read_count in itertools.count(1):
+            records = [decode_record(record) for record in self._read_until("Get", {"keys": keys}, deadline)["records"]]
+            conditions = {record.key: record.version for record in records}
+            request = None
             try:
-                mutations = list(build_mutations(list(current_round.records)))
+                mutations = list(build_mutations(records))
                 check_mutations(mutations, "mutations")
-                request = encode_commit_request(round_id, conditions, mutations)
+                request = encode_commit_request(name, attempt, conditions, mutations)
+                result = decode_commit_result(self._call_record_method("Commit", request, deadline - time.monotonic()))
             except Exception as error:
-                build_error = error
+                if request and not is_content_error(error):
+                    raise
+                if not is_id_generated:
+                    self._check_uncommitted(name, deadline)
+                # A Get of several keys is no snapshot, so the error counts only if their versions hold together.
+                validation = encode_commit_request(name, attempt, conditions, [])
+                if len(keys) <= 1 or decode_commit_result(self._read_until("Commit", validation, deadline)):
+                    raise
             else:
-                if mutations and not is_id_generated:
-                    self._round_cache.add_round(run_id, current_round)
-                try:
-                    # A function without mutations may have recognized an earlier run's write, which is no error.
-                    response = self._commit_round(request | round_fields if mutations else request, deadline)
-                except Exception as error:
-                    if not is_content_error(error):
-                        # Only an error reveals a generated id.
-                        if mutations and is_id_generated:
-                            self._round_cache.add_round(run_id, current_round)
-                        raise
-                    build_error = error
-            if build_error is not None:
-                if is_consistent and is_id_generated:
-                    raise build_error
-                # A round without mutations validates the records, and finds an earlier run's commit.
-                mutations = []
-                response = self._commit_round(encode_commit_request(round_id, conditions, []) | round_fields, deadline)
-            # A commit without mutations stores nothing, so a later run could not skip its id.
-            round_number += bool(mutations)
-            if not mutations:
-                cached_round = None
-            result = decode_commit_result(response)
-            if build_error is not None and (
-                result.is_committed or (is_consistent and "nextRoundNumber" not in response)
-            ):
-                raise build_error
-            if result.is_committed:
-                return result
-            round_number = max(round_number, response.get("nextRoundNumber", 0))
-            time.sleep(random.uniform(0, 0.001 * 2 ** min(round_count, 7)))
+                if result.is_committed:
+                    return result
+                if result.is_aborted:
+                    raise TwinstoreError(
+                        "aborted", f"transaction {name.transaction_id!r} was aborted, and can never commit"
+                    )
+                attempt = max(attempt, result.next_attempt)
+            time.sleep(random.uniform(0, 0.001 * 2 ** min(read_count, 7)))
             if time.monotonic() >= deadline:
                 break
-        raise TwinstoreError("aborted", f"a condition failed in each of {round_count} rounds")
+        raise TwinstoreError("aborted", f"a condition failed in each of {read_count} attempts")
 
-    def _commit_round(self, request: JsonObject, deadline: float) -> JsonObject:
+    def _check_uncommitted(self, name: TransactionName, deadline: float) -> None:
+        """A function may fail on an earlier run's own write, and its caller must not take that for a refusal."""
         try:
-            return self._call_record_method("Commit", request, deadline - time.monotonic())
+            result = decode_commit_result(self._read_until("GetTransaction", name.encode_fields(), deadline))
         except TwinstoreError as error:
-            if error.code == "already_exists":
-                error.transaction_id = request["transactionId"]
+            # A stored failed add, or a name that no commit can have.
+            if error.code == "invalid_argument":
+                return
             raise
+        if result.is_committed:
+            raise TwinstoreError(
+                "already_exists", f"transaction {name.transaction_id!r} has committed at version {result.version}"
+            )
 
-    def _read_round(self, keys: Sequence[str], deadline: float) -> list[Record]:
+    def _read_until(self, method: str, request: JsonObject, deadline: float) -> JsonObject:
         """A failed read applies nothing, whatever its code."""
         try:
-            return self.get(keys, timeout=deadline - time.monotonic())
+            return self._call_record_method(method, request, deadline - time.monotonic())
         except TwinstoreError as error:
             if error.is_outcome_unknown:
                 raise TwinstoreError("unavailable", error.message) from error
@@ -297,5 +300,5 @@ class Client:
             f"RecordService/{method}",
             request,
             self._timeout if timeout is None else timeout,
-            is_read_only=not request.get("mutations"),
+            is_read_only=not (request.get("mutations") or request.get("abortIfAbsent")),
         )

@@ -13,9 +13,9 @@ class TwinstoreError(Exception):
         self.code = code
         self.message = message
         self.retry_after_seconds = retry_after_seconds
-        # The `transaction_id` with which to repeat Client.commit or Client.run_transaction. After the latter's
-        # "already_exists", which a repetition cannot change, it is the id of the earlier commit.
+        # After Client.commit or Client.run_transaction: the name with which to repeat, look up or abort it.
         self.transaction_id: str | None = None
+        self.outcome_key: str | None = None
 
     def __reduce__(self) -> tuple[object, ...]:
         """Lets a process pool return the error to its parent."""

@@ -54,13 +54,20 @@ check_mutations = build_checker(list[Mutation])
 
 @dataclass(frozen=True)
 class CommitResult:
-    """`is_committed` is False if a condition failed; `conflicts` then holds current records."""
+    """True if the transaction committed. After a failed condition, `conflicts` holds current records."""
 
     is_committed: bool
     version: int
     durability: str
     conflicts: list[Record]
     results: dict[str, int]
+    # After a failed condition: the `attempt` with which the same transaction id can be tried again.
+    next_attempt: int = 0
+    # Client.abort_transaction has ended it, so it can never commit.
+    is_aborted: bool = False
+
+    def __bool__(self) -> bool:
+        return self.is_committed
 
 
 @dataclass(frozen=True)
@@ -102,11 +109,23 @@ def encode_mutation(mutation: Mutation) -> JsonObject:
             return {"key": key, "delete": {}}
 
 
+@dataclass(frozen=True)
+class TransactionName:
+    transaction_id: str
+    outcome_key: str
+    # The library chose `outcome_key`, so the application may resend with the id alone.
+    uses_keyspace_names: bool = False
+
+    def encode_fields(self) -> JsonObject:
+        return {"transactionId": self.transaction_id, "outcomeKey": self.outcome_key}
+
+
 def encode_commit_request(
-    transaction_id: str, conditions: Mapping[str, int], mutations: Sequence[Mutation]
+    name: TransactionName, attempt: int, conditions: Mapping[str, int], mutations: Sequence[Mutation]
 ) -> JsonObject:
-    return {
-        "transactionId": transaction_id,
+    return name.encode_fields() | {
+        "usesKeyspaceNames": name.uses_keyspace_names,
+        "attempt": attempt,
         "conditions": [{"key": key, "version": str(version)} for key, version in conditions.items()],
         "mutations": [encode_mutation(mutation) for mutation in mutations],
     }
@@ -129,6 +148,8 @@ def decode_commit_result(response: JsonObject) -> CommitResult:
         durability=response["durability"],
         conflicts=[decode_record(record) for record in response["conflicts"]],
         results={result["key"]: int(result["value"]) for result in response["results"]},
+        next_attempt=response.get("nextAttempt", 0),
+        is_aborted=response["outcome"] == "OUTCOME_ABORTED",
     )
 
 

@@ -14,9 +14,9 @@ import { Code, ConnectError } from "@connectrpc/connect";
 
 import { checkClientConfig, type ClientConfig } from "./config.js";
 import { Dispatcher } from "./dispatcher.js";
-import { createRefusal, getRetryAfterMs, isOutcomeUnknown, setTransactionId } from "./errors.js";
+import { createRefusal, getRetryAfterMs, isOutcomeUnknown, nameErrors, type TransactionName } from "./errors.js";
 import {
-  type CommitRequestSchema,
+  CommitRequestSchema,
   type CommitResponse,
   type MutationSchema,
   Outcome,
@@ -26,7 +26,6 @@ import {
   ScanRequestSchema,
   type ScanResponse,
 } from "./generated/twinstore/v1/record_pb.js";
-import { RoundCache } from "./round-cache.js";
 import {
   buildArrayChecker,
   buildChoiceChecker,
@@ -51,6 +50,7 @@ export interface ClientOptions {
 }
 
 type Mutations = MessageInitShape<typeof MutationSchema>[];
+type MutationBuilder = (records: Record[]) => Mutations | Promise<Mutations>;
 
 const checkClientOptions = buildObjectChecker({
   priority: buildChoiceChecker(["counter", "batch", "report"]),
@@ -64,11 +64,15 @@ function isContentError(error: unknown): boolean {
   return [Code.InvalidArgument, Code.PermissionDenied].includes(error.code) && !isOutcomeUnknown(error);
 }
 
+/** A failed read applies nothing, whatever its code. */
+function throwReadError(error: unknown): never {
+  throw isOutcomeUnknown(error) ? createRefusal(ConnectError.from(error).rawMessage, Code.Unavailable) : error;
+}
+
 /** Each call fails over and retries until its timeout. It throws a ConnectError; see isOutcomeUnknown. */
 export class Client {
   private readonly dispatcher: Dispatcher;
   private readonly timeoutMs: number;
-  private readonly roundCache = new RoundCache();
 
   constructor(config: ClientConfig, options: ClientOptions = {}) {
     checkClientConfig(config, "config");
@@ -87,12 +91,24 @@ export class Client {
   }
 
   /** After an unknown outcome, call again with the same request within 24 hours; it applies at most once. */
-  commit(request: MessageInitShape<typeof CommitRequestSchema>, timeoutMs?: number): Promise<CommitResponse> {
-    return this.callMethod(RecordService.method.commit, request, timeoutMs);
+  async commit(request: MessageInitShape<typeof CommitRequestSchema>, timeoutMs?: number): Promise<CommitResponse> {
+    checkMessage(CommitRequestSchema, request, "request");
+    const outcomeKey = request.outcomeKey || (request.mutations?.[0]?.key ?? "").replace(/\/.*/s, "/");
+    const name = { transactionId: request.transactionId ?? "", outcomeKey };
+    return await nameErrors(name, this.callMethod(RecordService.method.commit, request, timeoutMs));
   }
 
-  getTransaction(transactionId: string, firstMutationKey: string, timeoutMs?: number): Promise<CommitResponse> {
-    return this.callMethod(RecordService.method.getTransaction, { transactionId, key: firstMutationKey }, timeoutMs);
+  /** Returns the stored outcome. `key` holds the transaction's outcome key, or is any key that it mutates. */
+  async getTransaction(transactionId: string, key: string | { outcomeKey: string }, timeoutMs?: number): Promise<CommitResponse> {
+    if (typeof key !== "string") buildObjectChecker({ outcomeKey: checkString })(key, "key");
+    const request = { transactionId, ...(typeof key === "string" ? { key } : key) };
+    return await this.callMethod(RecordService.method.getTransaction, request, timeoutMs);
+  }
+
+  /** Returns the transaction's commit, or else ensures that it never commits, and returns Outcome.ABORTED. */
+  abortTransaction(transactionId: string, outcomeKey: string, timeoutMs?: number): Promise<CommitResponse> {
+    const name = { transactionId, outcomeKey };
+    return nameErrors(name, this.callMethod(RecordService.method.getTransaction, { ...name, abortIfAbsent: true }, timeoutMs));
   }
 
   /**
@@ -182,103 +198,69 @@ export class Client {
 
   /**
    * Reads `keys`, commits `buildMutations(records)` if none has changed, and otherwise starts again.
-   * `buildMutations` runs once per round, so it must have no side effects. Round N commits with the id
-   * "<transactionId>.<N>". The client's timeout covers all rounds. If an earlier run with this id committed, a run
-   * with the same mutations returns that commit, and any other throws Code.AlreadyExists. An absent or empty id is
-   * replaced by a random one. To settle an unknown outcome, run it again with getTransactionId(error).
-   * An exception from `buildMutations` is thrown if its records are consistent; otherwise another round starts.
-   * If an earlier run has committed, Code.AlreadyExists replaces it. The same holds for the error of mutations that are
-   * invalid, or that the token may not write.
+   * `buildMutations` must have no side effects. Its exception is thrown only if its records are consistent; mutations
+   * that are invalid, or that the token may not write, count as one. The client's timeout covers all attempts.
+   *
+   * `transactionId` is by default random, and `outcomeKey` the first of `keys`. If an earlier run with both committed, a
+   * run with the same mutations returns that commit, and one with others or an exception throws Code.AlreadyExists.
    */
-  async runTransaction(
-    keys: string[],
-    buildMutations: (records: Record[]) => Mutations | Promise<Mutations>,
-    transactionId?: string,
-  ): Promise<CommitResponse> {
+  async runTransaction(keys: string[], buildMutations: MutationBuilder, transactionId = "", outcomeKey = ""): Promise<CommitResponse> {
     buildArrayChecker(checkString)(keys, "keys");
     checkFunction(buildMutations, "buildMutations");
-    if (transactionId !== undefined) checkString(transactionId, "transactionId");
-    const runId = transactionId || randomUUID();
-    try {
-      return await this.runRounds(runId, [...keys], buildMutations, !transactionId);
-    } catch (error) {
-      setTransactionId(error, runId);
-      throw error;
-    }
+    checkString(transactionId, "transactionId");
+    checkString(outcomeKey, "outcomeKey");
+    const name = { transactionId: transactionId || randomUUID(), outcomeKey: outcomeKey || (keys[0] ?? "") };
+    const defaults = { isIdGenerated: !transactionId, usesKeyspaceNames: !outcomeKey };
+    return await nameErrors(name, this.runAttempts(name, [...keys], buildMutations, defaults));
   }
 
-  private async runRounds(
-    runId: string,
+  private async runAttempts(
+    name: TransactionName,
     keys: string[],
-    buildMutations: (records: Record[]) => Mutations | Promise<Mutations>,
-    isIdGenerated: boolean,
+    buildMutations: MutationBuilder,
+    { isIdGenerated, usesKeyspaceNames }: { isIdGenerated: boolean; usesKeyspaceNames: boolean },
   ): Promise<CommitResponse> {
     const deadline = performance.now() + this.timeoutMs;
-    let cachedRound = this.roundCache.findRound(runId, keys);
-    // A rerun starts at round 1 too, because a restore or an expiry may have changed an earlier round's outcome.
-    let roundNumber = 1;
-    for (let roundCount = 1; ; roundCount++) {
-      if (cachedRound && roundNumber > cachedRound.number) cachedRound = undefined;
-      const round = cachedRound ?? { number: roundNumber, records: await this.readRound(keys, deadline) };
-      // A Get of several keys is no snapshot, and a cached record may be outdated.
-      const isConsistent = keys.length === 1 && !cachedRound;
-      // The function may change the records that it receives, and may reuse its result for a concurrent run.
-      let mutations: Mutations = [];
-      let buildFailure: { error: unknown } | undefined;
-      try {
-        const result = buildMutations(structuredClone(round.records));
-        mutations = [...(Array.isArray(result) ? result : await result)];
-      } catch (error) {
-        buildFailure = { error };
-      }
-      const request = {
-        transactionId: `${runId}.${roundNumber}`,
-        resendMayChangeConditions: true,
-        roundNumber,
-        conditions: round.records.map(({ key, version }) => ({ key, version })),
-      };
+    const getRemainingMs = (): number => deadline - performance.now();
+    // A node looks for the commits of an older release's helpers only from attempt 1 on.
+    let attempt = 1;
+    for (let readCount = 1; ; readCount++) {
+      const records = await this.get(keys, getRemainingMs()).catch(throwReadError);
+      const conditions = records.map(({ key, version }) => ({ key, version }));
       let response: CommitResponse | undefined;
-      if (!buildFailure) {
-        const hasMutations = mutations.length > 0;
-        if (hasMutations && !isIdGenerated) this.roundCache.addRound(runId, round);
-        try {
-          // A function that returns no mutations may have recognized an earlier run's write, which is no error.
-          const fields = { mutations, roundNumber: hasMutations ? roundNumber : 0 };
-          response = await this.commit({ ...request, ...fields }, deadline - performance.now());
-          // A commit without mutations stores nothing, so a later run could not skip its id.
-          if (hasMutations) roundNumber++;
-          else cachedRound = undefined;
-        } catch (error) {
-          if (!isContentError(error)) {
-            // Only an error reveals a generated id.
-            if (hasMutations && isIdGenerated) this.roundCache.addRound(runId, round);
-            throw error;
-          }
-          buildFailure = { error };
-        }
+      let isBuilt = false;
+      try {
+        const result = buildMutations(records);
+        // An array is sent at once, because the function may reuse it for a concurrent run.
+        const mutations = [...(Array.isArray(result) ? result : await result)];
+        isBuilt = true;
+        response = await this.commit({ ...name, usesKeyspaceNames, attempt, conditions, mutations }, getRemainingMs());
+      } catch (error) {
+        if (isBuilt && !isContentError(error)) throw error;
+        if (!isIdGenerated) await this.checkUncommitted(name, getRemainingMs());
+        if (keys.length <= 1) throw error;
+        // A Get of several keys is no snapshot, so the error counts only if their versions hold together.
+        const validation = await this.commit({ conditions }, getRemainingMs()).catch(throwReadError);
+        if (validation.outcome === Outcome.COMMITTED) throw error;
       }
-      if (buildFailure && isConsistent && isIdGenerated) throw buildFailure.error;
-      if (!response) {
-        // A round without mutations validates the records, and finds an earlier run's commit.
-        cachedRound = undefined;
-        response = await this.commit(request, deadline - performance.now());
+      if (response?.outcome === Outcome.COMMITTED) return response;
+      if (response?.outcome === Outcome.ABORTED) {
+        throw createRefusal(`transaction "${name.transactionId}" was aborted, and can never commit`, Code.Aborted);
       }
-      const isCommitted = response.outcome === Outcome.COMMITTED;
-      if (buildFailure && (isCommitted || (isConsistent && !response.nextRoundNumber))) throw buildFailure.error;
-      if (isCommitted) return response;
-      roundNumber = Math.max(roundNumber, response.nextRoundNumber ?? 0);
-      await sleep(Math.random() * 2 ** Math.min(roundCount, 7));
-      if (performance.now() >= deadline) {
-        throw createRefusal(`a condition failed in each of ${roundCount} rounds`, Code.Aborted);
-      }
+      attempt = Math.max(attempt, response?.nextAttempt ?? 0);
+      await sleep(Math.random() * 2 ** Math.min(readCount, 7));
+      if (getRemainingMs() <= 0) throw createRefusal(`a condition failed in each of ${readCount} attempts`, Code.Aborted);
     }
   }
 
-  /** A failed read applies nothing, whatever its code. */
-  private readRound(keys: string[], deadline: number): Promise<Record[]> {
-    return this.get(keys, deadline - performance.now()).catch((error: unknown) => {
-      throw isOutcomeUnknown(error) ? createRefusal(ConnectError.from(error).rawMessage, Code.Unavailable) : error;
-    });
+  /** A function may fail on an earlier run's own write, and its caller must not take that for a refusal. */
+  private async checkUncommitted({ transactionId, outcomeKey }: TransactionName, timeoutMs: number): Promise<void> {
+    // Code.InvalidArgument is a stored failed add, or a name that no commit can have.
+    const stored = await this.getTransaction(transactionId, { outcomeKey }, timeoutMs).catch((error: unknown) =>
+      ConnectError.from(error).code === Code.InvalidArgument ? undefined : throwReadError(error),
+    );
+    if (stored?.outcome !== Outcome.COMMITTED) return;
+    throw createRefusal(`transaction "${transactionId}" has committed at version ${stored.version}`, Code.AlreadyExists);
   }
 
   /** Calls any method, such as AdminService.method.getStatus. */
@@ -287,12 +269,13 @@ export class Client {
     request: MessageInitShape<Input>,
     timeoutMs = this.timeoutMs,
   ): Promise<MessageShape<Output>> {
-    const isReadOnly = /^(Get|List|Read|Scan$)/.test(method.name);
     checkMessage(method.input, request, "request");
     checkNumber(timeoutMs, "timeoutMs");
     // Every attempt sends this copy, because the caller may change `request` or its buffers during the call.
     const body = toBinary(method.input, create(method.input, request));
     const message = fromBinary(method.input, body);
+    const isAbort = "abortIfAbsent" in message && message.abortIfAbsent === true;
+    const isReadOnly = /^(Get|List|Read|Scan$)/.test(method.name) && !isAbort;
     return await this.dispatcher.dispatchCall({
       send: async (transport, options) => {
         const response = await transport.unary(method, options.signal, options.timeoutMs, options.headers, message);

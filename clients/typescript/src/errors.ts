@@ -6,7 +6,12 @@ import { Code, ConnectError } from "@connectrpc/connect";
 const notAppliedHeader = "twinstore-not-applied";
 const transientCodes = [Code.Unknown, Code.DeadlineExceeded, Code.Unavailable, Code.ResourceExhausted];
 const maxEarlierCauseCount = 3;
-const transactionIds = new WeakMap<ConnectError, string>();
+const transactionNames = new WeakMap<ConnectError, TransactionName>();
+
+export interface TransactionName {
+  transactionId: string;
+  outcomeKey: string;
+}
 
 /** An error for a call that certainly applied nothing. */
 export function createRefusal(message: string, code: Code, cause?: unknown): ConnectError {
@@ -60,11 +65,21 @@ export function combineErrors(errors: ConnectError[], isReadOnly: boolean): Conn
   return new ConnectError(`an earlier attempt may have been applied; then ${error.message}`, Code.Unknown);
 }
 
-/** The transactionId with which to repeat the runTransaction call that threw `error`. */
+/** The transactionId with which to repeat, look up or abort the commit or runTransaction call that threw `error`. */
 export function getTransactionId(error: unknown): string | undefined {
-  return error instanceof ConnectError ? transactionIds.get(error) : undefined;
+  return transactionNames.get(error as ConnectError)?.transactionId;
 }
 
-export function setTransactionId(error: unknown, transactionId: string): void {
-  if (error instanceof ConnectError) transactionIds.set(error, transactionId);
+/** The outcome key that goes with getTransactionId(error). */
+export function getOutcomeKey(error: unknown): string | undefined {
+  return transactionNames.get(error as ConnectError)?.outcomeKey;
+}
+
+export async function nameErrors<Result>(name: TransactionName, result: Promise<Result>): Promise<Result> {
+  try {
+    return await result;
+  } catch (error) {
+    if (error instanceof ConnectError) transactionNames.set(error, name);
+    throw error;
+  }
 }

@@ -1,6 +1,6 @@
 export { Client, type ClientOptions } from "./client.js";
 export { type ClientConfig, readClientConfig } from "./config.js";
-export { getTransactionId, isOutcomeUnknown } from "./errors.js";
+export { getOutcomeKey, getTransactionId, isOutcomeUnknown } from "./errors.js";
 export * from "./generated/twinstore/v1/admin_pb.js";
 export * from "./generated/twinstore/v1/record_pb.js";
 export * from "./generated/twinstore/v1/restore_pb.js";

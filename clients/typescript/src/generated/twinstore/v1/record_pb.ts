@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file twinstore/v1/record.proto.
  */
 export const file_twinstore_v1_record: GenFile = /*@__PURE__*/
-  fileDesc("Chl0d2luc3RvcmUvdjEvcmVjb3JkLnByb3RvEgx0d2luc3RvcmUudjEiQgoFVmFsdWUSDgoEdGV4dBgBIAEoCUgAEg4KBGRhdGEYAiABKAxIABIRCgdpbnRlZ2VyGAMgASgSSABCBgoEa2luZCJKCgZSZWNvcmQSCwoDa2V5GAEgASgJEg8KB3ZlcnNpb24YAiABKAQSIgoFdmFsdWUYAyABKAsyEy50d2luc3RvcmUudjEuVmFsdWUiGgoKR2V0UmVxdWVzdBIMCgRrZXlzGAEgAygJIjQKC0dldFJlc3BvbnNlEiUKB3JlY29yZHMYASADKAsyFC50d2luc3RvcmUudjEuUmVjb3JkIikKCUNvbmRpdGlvbhILCgNrZXkYASABKAkSDwoHdmVyc2lvbhgCIAEoBCIqCgNBZGQSDQoFZGVsdGEYASABKBISFAoMcmV0dXJuX3ZhbHVlGAIgASgIIggKBkRlbGV0ZSKSAQoITXV0YXRpb24SCwoDa2V5GAEgASgJEiIKA3B1dBgCIAEoCzITLnR3aW5zdG9yZS52MS5WYWx1ZUgAEiAKA2FkZBgDIAEoCzIRLnR3aW5zdG9yZS52MS5BZGRIABImCgZkZWxldGUYBCABKAsyFC50d2luc3RvcmUudjEuRGVsZXRlSABCCwoJb3BlcmF0aW9uIocCCg1Db21taXRSZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEisKCmNvbmRpdGlvbnMYAiADKAsyFy50d2luc3RvcmUudjEuQ29uZGl0aW9uEikKCW11dGF0aW9ucxgDIAMoCzIWLnR3aW5zdG9yZS52MS5NdXRhdGlvbhIkChxyZXNlbmRfbWF5X2NoYW5nZV9jb25kaXRpb25zGAQgASgIEhQKDHJvdW5kX251bWJlchgFIAEoDRIhChlvbWl0c19jb25kaXRpb25fa2V5c3BhY2VzGAYgASgIEhEKCXJlYWRfa2V5cxgHIAMoCRIUCgx1bmRvX3ZlcnNpb24YDyABKAQiJwoJQWRkUmVzdWx0EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoEiKbAgoOQ29tbWl0UmVzcG9uc2USJgoHb3V0Y29tZRgBIAEoDjIVLnR3aW5zdG9yZS52MS5PdXRjb21lEg8KB3ZlcnNpb24YAiABKAQSLAoKZHVyYWJpbGl0eRgDIAEoDjIYLnR3aW5zdG9yZS52MS5EdXJhYmlsaXR5EicKCWNvbmZsaWN0cxgEIAMoCzIULnR3aW5zdG9yZS52MS5SZWNvcmQSKAoHcmVzdWx0cxgFIAMoCzIXLnR3aW5zdG9yZS52MS5BZGRSZXN1bHQSHgoRbmV4dF9yb3VuZF9udW1iZXIYBiABKA1IAIgBARIZChFvcmlnaW5fY2x1c3Rlcl9pZBgPIAEoCUIUChJfbmV4dF9yb3VuZF9udW1iZXIixgEKC1NjYW5SZXF1ZXN0Eg4KBnByZWZpeBgBIAEoCRIRCglzdGFydF9rZXkYAiABKAkSDwoHZW5kX2tleRgDIAEoCRINCgVsaW1pdBgEIAEoDRISCgpwYWdlX3Rva2VuGAUgASgJEhcKD3BhcnRpdGlvbl9jb3VudBgGIAEoDRITCgtzaW5nbGVfcGFnZRgKIAEoCBIYChByZWxlYXNlX3NuYXBzaG90GAsgASgIEhgKEG91dGNvbWVfa2V5c3BhY2UYDyABKAkisAEKDFNjYW5SZXNwb25zZRIlCgdyZWNvcmRzGAEgAygLMhQudHdpbnN0b3JlLnYxLlJlY29yZBIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAkSFAoMc3RhbGVuZXNzX21zGAMgASgEEhgKEHBhcnRpdGlvbl90b2tlbnMYBCADKAkSFgoObmV4dF9zdGFydF9rZXkYCiABKAkSGAoQc25hcHNob3RfdmVyc2lvbhgPIAEoBCJOChJSZWFkQ2hhbmdlc1JlcXVlc3QSDgoGcHJlZml4GAEgASgJEg0KBXRva2VuGAIgASgJEhkKEWluY2x1ZGVzX291dGNvbWVzGAMgASgIIqoBCgZDaGFuZ2USJAoGcmVjb3JkGAEgASgLMhQudHdpbnN0b3JlLnYxLlJlY29yZBIWCg5jb21taXRfdmVyc2lvbhgCIAEoBBIWCg50cmFuc2FjdGlvbl9pZBgDIAEoCRISCgVkZWx0YRgEIAEoEkgAiAEBEhoKDXJldHVybnNfdmFsdWUYDyABKAhIAYgBAUIICgZfZGVsdGFCEAoOX3JldHVybnNfdmFsdWUitwEKE1JlYWRDaGFuZ2VzUmVzcG9uc2USJQoHY2hhbmdlcxgBIAMoCzIULnR3aW5zdG9yZS52MS5DaGFuZ2USEgoKbmV4dF90b2tlbhgCIAEoCRIVCg1zdGFydF92ZXJzaW9uGAMgASgEEhgKEGNvbXBsZXRlX3ZlcnNpb24YBCABKAQSFAoMaXNfY2F1Z2h0X3VwGAUgASgIEh4KFmhhc191bmF2YWlsYWJsZV92b2x1bWUYBiABKAgiPAoVR2V0VHJhbnNhY3Rpb25SZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEgsKA2tleRgCIAEoCSISChBHZXRSb3V0ZXNSZXF1ZXN0IucCChFHZXRSb3V0ZXNSZXNwb25zZRIQCghyZXZpc2lvbhgBIAEoBBIzCgVub2RlcxgCIAMoCzIkLnR3aW5zdG9yZS52MS5HZXRSb3V0ZXNSZXNwb25zZS5Ob2RlEjsKCWtleXNwYWNlcxgDIAMoCzIoLnR3aW5zdG9yZS52MS5HZXRSb3V0ZXNSZXNwb25zZS5LZXlzcGFjZRISCgpjbHVzdGVyX2lkGAQgASgJEj8KC3dyaXRlX3Njb3BlGAUgASgLMioudHdpbnN0b3JlLnYxLkdldFJvdXRlc1Jlc3BvbnNlLldyaXRlU2NvcGUaLwoETm9kZRIMCgRuYW1lGAEgASgJEgwKBHNpdGUYAiABKAkSCwoDdXJsGAMgASgJGigKCEtleXNwYWNlEgwKBG5hbWUYASABKAkSDgoGb3duZXJzGAIgAygRGh4KCldyaXRlU2NvcGUSEAoIcHJlZml4ZXMYASADKAkqbgoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASFQoRT1VUQ09NRV9DT01NSVRURUQQARIcChhPVVRDT01FX0NPTkRJVElPTl9GQUlMRUQQAhIVChFPVVRDT01FX05PVF9GT1VORBADKmIKCkR1cmFiaWxpdHkSGgoWRFVSQUJJTElUWV9VTlNQRUNJRklFRBAAEh4KGkRVUkFCSUxJVFlfVFdPX0RJU0tfR1JPVVBTEAESGAoURFVSQUJJTElUWV9UV09fU0lURVMQAjLGAwoNUmVjb3JkU2VydmljZRI6CgNHZXQSGC50d2luc3RvcmUudjEuR2V0UmVxdWVzdBoZLnR3aW5zdG9yZS52MS5HZXRSZXNwb25zZRJDCgZDb21taXQSGy50d2luc3RvcmUudjEuQ29tbWl0UmVxdWVzdBocLnR3aW5zdG9yZS52MS5Db21taXRSZXNwb25zZRI9CgRTY2FuEhkudHdpbnN0b3JlLnYxLlNjYW5SZXF1ZXN0GhoudHdpbnN0b3JlLnYxLlNjYW5SZXNwb25zZRJSCgtSZWFkQ2hhbmdlcxIgLnR3aW5zdG9yZS52MS5SZWFkQ2hhbmdlc1JlcXVlc3QaIS50d2luc3RvcmUudjEuUmVhZENoYW5nZXNSZXNwb25zZRJTCg5HZXRUcmFuc2FjdGlvbhIjLnR3aW5zdG9yZS52MS5HZXRUcmFuc2FjdGlvblJlcXVlc3QaHC50d2luc3RvcmUudjEuQ29tbWl0UmVzcG9uc2USTAoJR2V0Um91dGVzEh4udHdpbnN0b3JlLnYxLkdldFJvdXRlc1JlcXVlc3QaHy50d2luc3RvcmUudjEuR2V0Um91dGVzUmVzcG9uc2ViBnByb3RvMw");
+  fileDesc("Chl0d2luc3RvcmUvdjEvcmVjb3JkLnByb3RvEgx0d2luc3RvcmUudjEiQgoFVmFsdWUSDgoEdGV4dBgBIAEoCUgAEg4KBGRhdGEYAiABKAxIABIRCgdpbnRlZ2VyGAMgASgSSABCBgoEa2luZCJKCgZSZWNvcmQSCwoDa2V5GAEgASgJEg8KB3ZlcnNpb24YAiABKAQSIgoFdmFsdWUYAyABKAsyEy50d2luc3RvcmUudjEuVmFsdWUiGgoKR2V0UmVxdWVzdBIMCgRrZXlzGAEgAygJIjQKC0dldFJlc3BvbnNlEiUKB3JlY29yZHMYASADKAsyFC50d2luc3RvcmUudjEuUmVjb3JkIikKCUNvbmRpdGlvbhILCgNrZXkYASABKAkSDwoHdmVyc2lvbhgCIAEoBCIqCgNBZGQSDQoFZGVsdGEYASABKBISFAoMcmV0dXJuX3ZhbHVlGAIgASgIIggKBkRlbGV0ZSKSAQoITXV0YXRpb24SCwoDa2V5GAEgASgJEiIKA3B1dBgCIAEoCzITLnR3aW5zdG9yZS52MS5WYWx1ZUgAEiAKA2FkZBgDIAEoCzIRLnR3aW5zdG9yZS52MS5BZGRIABImCgZkZWxldGUYBCABKAsyFC50d2luc3RvcmUudjEuRGVsZXRlSABCCwoJb3BlcmF0aW9uIsoCCg1Db21taXRSZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEisKCmNvbmRpdGlvbnMYAiADKAsyFy50d2luc3RvcmUudjEuQ29uZGl0aW9uEikKCW11dGF0aW9ucxgDIAMoCzIWLnR3aW5zdG9yZS52MS5NdXRhdGlvbhITCgtvdXRjb21lX2tleRgIIAEoCRIPCgdhdHRlbXB0GAkgASgNEhsKE3VzZXNfa2V5c3BhY2VfbmFtZXMYCiABKAgSJAoccmVzZW5kX21heV9jaGFuZ2VfY29uZGl0aW9ucxgEIAEoCBIUCgxyb3VuZF9udW1iZXIYBSABKA0SIQoZb21pdHNfY29uZGl0aW9uX2tleXNwYWNlcxgGIAEoCBIRCglyZWFkX2tleXMYByADKAkSFAoMdW5kb192ZXJzaW9uGA8gASgEIicKCUFkZFJlc3VsdBILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKBIixwIKDkNvbW1pdFJlc3BvbnNlEiYKB291dGNvbWUYASABKA4yFS50d2luc3RvcmUudjEuT3V0Y29tZRIPCgd2ZXJzaW9uGAIgASgEEiwKCmR1cmFiaWxpdHkYAyABKA4yGC50d2luc3RvcmUudjEuRHVyYWJpbGl0eRInCgljb25mbGljdHMYBCADKAsyFC50d2luc3RvcmUudjEuUmVjb3JkEigKB3Jlc3VsdHMYBSADKAsyFy50d2luc3RvcmUudjEuQWRkUmVzdWx0Eh4KEW5leHRfcm91bmRfbnVtYmVyGAYgASgNSACIAQESGQoMbmV4dF9hdHRlbXB0GAcgASgNSAGIAQESGQoRb3JpZ2luX2NsdXN0ZXJfaWQYDyABKAlCFAoSX25leHRfcm91bmRfbnVtYmVyQg8KDV9uZXh0X2F0dGVtcHQixgEKC1NjYW5SZXF1ZXN0Eg4KBnByZWZpeBgBIAEoCRIRCglzdGFydF9rZXkYAiABKAkSDwoHZW5kX2tleRgDIAEoCRINCgVsaW1pdBgEIAEoDRISCgpwYWdlX3Rva2VuGAUgASgJEhcKD3BhcnRpdGlvbl9jb3VudBgGIAEoDRITCgtzaW5nbGVfcGFnZRgKIAEoCBIYChByZWxlYXNlX3NuYXBzaG90GAsgASgIEhgKEG91dGNvbWVfa2V5c3BhY2UYDyABKAkisAEKDFNjYW5SZXNwb25zZRIlCgdyZWNvcmRzGAEgAygLMhQudHdpbnN0b3JlLnYxLlJlY29yZBIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAkSFAoMc3RhbGVuZXNzX21zGAMgASgEEhgKEHBhcnRpdGlvbl90b2tlbnMYBCADKAkSFgoObmV4dF9zdGFydF9rZXkYCiABKAkSGAoQc25hcHNob3RfdmVyc2lvbhgPIAEoBCJOChJSZWFkQ2hhbmdlc1JlcXVlc3QSDgoGcHJlZml4GAEgASgJEg0KBXRva2VuGAIgASgJEhkKEWluY2x1ZGVzX291dGNvbWVzGAMgASgIIqoBCgZDaGFuZ2USJAoGcmVjb3JkGAEgASgLMhQudHdpbnN0b3JlLnYxLlJlY29yZBIWCg5jb21taXRfdmVyc2lvbhgCIAEoBBIWCg50cmFuc2FjdGlvbl9pZBgDIAEoCRISCgVkZWx0YRgEIAEoEkgAiAEBEhoKDXJldHVybnNfdmFsdWUYDyABKAhIAYgBAUIICgZfZGVsdGFCEAoOX3JldHVybnNfdmFsdWUitwEKE1JlYWRDaGFuZ2VzUmVzcG9uc2USJQoHY2hhbmdlcxgBIAMoCzIULnR3aW5zdG9yZS52MS5DaGFuZ2USEgoKbmV4dF90b2tlbhgCIAEoCRIVCg1zdGFydF92ZXJzaW9uGAMgASgEEhgKEGNvbXBsZXRlX3ZlcnNpb24YBCABKAQSFAoMaXNfY2F1Z2h0X3VwGAUgASgIEh4KFmhhc191bmF2YWlsYWJsZV92b2x1bWUYBiABKAgiagoVR2V0VHJhbnNhY3Rpb25SZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEgsKA2tleRgCIAEoCRITCgtvdXRjb21lX2tleRgDIAEoCRIXCg9hYm9ydF9pZl9hYnNlbnQYBCABKAgiEgoQR2V0Um91dGVzUmVxdWVzdCLnAgoRR2V0Um91dGVzUmVzcG9uc2USEAoIcmV2aXNpb24YASABKAQSMwoFbm9kZXMYAiADKAsyJC50d2luc3RvcmUudjEuR2V0Um91dGVzUmVzcG9uc2UuTm9kZRI7CglrZXlzcGFjZXMYAyADKAsyKC50d2luc3RvcmUudjEuR2V0Um91dGVzUmVzcG9uc2UuS2V5c3BhY2USEgoKY2x1c3Rlcl9pZBgEIAEoCRI/Cgt3cml0ZV9zY29wZRgFIAEoCzIqLnR3aW5zdG9yZS52MS5HZXRSb3V0ZXNSZXNwb25zZS5Xcml0ZVNjb3BlGi8KBE5vZGUSDAoEbmFtZRgBIAEoCRIMCgRzaXRlGAIgASgJEgsKA3VybBgDIAEoCRooCghLZXlzcGFjZRIMCgRuYW1lGAEgASgJEg4KBm93bmVycxgCIAMoERoeCgpXcml0ZVNjb3BlEhAKCHByZWZpeGVzGAEgAygJKoMBCgdPdXRjb21lEhcKE09VVENPTUVfVU5TUEVDSUZJRUQQABIVChFPVVRDT01FX0NPTU1JVFRFRBABEhwKGE9VVENPTUVfQ09ORElUSU9OX0ZBSUxFRBACEhUKEU9VVENPTUVfTk9UX0ZPVU5EEAMSEwoPT1VUQ09NRV9BQk9SVEVEEAQqYgoKRHVyYWJpbGl0eRIaChZEVVJBQklMSVRZX1VOU1BFQ0lGSUVEEAASHgoaRFVSQUJJTElUWV9UV09fRElTS19HUk9VUFMQARIYChREVVJBQklMSVRZX1RXT19TSVRFUxACMsYDCg1SZWNvcmRTZXJ2aWNlEjoKA0dldBIYLnR3aW5zdG9yZS52MS5HZXRSZXF1ZXN0GhkudHdpbnN0b3JlLnYxLkdldFJlc3BvbnNlEkMKBkNvbW1pdBIbLnR3aW5zdG9yZS52MS5Db21taXRSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNvbW1pdFJlc3BvbnNlEj0KBFNjYW4SGS50d2luc3RvcmUudjEuU2NhblJlcXVlc3QaGi50d2luc3RvcmUudjEuU2NhblJlc3BvbnNlElIKC1JlYWRDaGFuZ2VzEiAudHdpbnN0b3JlLnYxLlJlYWRDaGFuZ2VzUmVxdWVzdBohLnR3aW5zdG9yZS52MS5SZWFkQ2hhbmdlc1Jlc3BvbnNlElMKDkdldFRyYW5zYWN0aW9uEiMudHdpbnN0b3JlLnYxLkdldFRyYW5zYWN0aW9uUmVxdWVzdBocLnR3aW5zdG9yZS52MS5Db21taXRSZXNwb25zZRJMCglHZXRSb3V0ZXMSHi50d2luc3RvcmUudjEuR2V0Um91dGVzUmVxdWVzdBofLnR3aW5zdG9yZS52MS5HZXRSb3V0ZXNSZXNwb25zZWIGcHJvdG8z");
 
 /**
  * @generated from message twinstore.v1.Value
@@ -218,7 +218,8 @@ export const MutationSchema: GenMessage<Mutation> = /*@__PURE__*/
  */
 export type CommitRequest = Message<"twinstore.v1.CommitRequest"> & {
   /**
-   * Required when there are mutations. It takes effect at most once per keyspace within 24 hours.
+   * Required when there are mutations. With `outcome_key` it names the transaction, which commits at most once
+   * while its outcome is kept: for at least 24 hours. A request without mutations has no name and no attempt.
    *
    * @generated from field: string transaction_id = 1;
    */
@@ -237,18 +238,38 @@ export type CommitRequest = Message<"twinstore.v1.CommitRequest"> & {
   mutations: Mutation[];
 
   /**
-   * Requests that set this count as one request if their transaction id and mutations are equal, so a resend
-   * whose conditions were read again returns the stored outcome.
+   * A key that the token may write, or "KEYSPACE/" if it may write the whole keyspace. The record is not touched.
+   * It must be the same in every attempt and resend; a key that the transaction mutates costs least.
+   * If empty, the transaction has the name "KEYSPACE/" in each keyspace that it mutates.
+   *
+   * @generated from field: string outcome_key = 8;
+   */
+  outcomeKey: string;
+
+  /**
+   * Below 2^31. A failed condition or add ends this attempt and all lower ones; see CommitResponse.next_attempt.
+   * Transaction helpers start at 1.
+   *
+   * @generated from field: uint32 attempt = 9;
+   */
+  attempt: number;
+
+  /**
+   * With `outcome_key`: the transaction also has the name "KEYSPACE/" in each mutated keyspace that the token may
+   * write whole, so a resend without `outcome_key` finds it. A library sets this when it chose the key itself.
+   *
+   * @generated from field: bool uses_keyspace_names = 10;
+   */
+  usesKeyspaceNames: boolean;
+
+  /**
+   * Only outdated libraries set these two, and the node refuses them.
    *
    * @generated from field: bool resend_may_change_conditions = 4;
    */
   resendMayChangeConditions: boolean;
 
   /**
-   * For transaction helpers: the N of `transaction_id`, which is "<id>.<N>". A failed condition that is stored
-   * under it is returned whatever the mutations are, with `next_round_number`. A commit with other mutations
-   * gives already_exists. A request without mutations gets the same answers, and stores nothing.
-   *
    * @generated from field: uint32 round_number = 5;
    */
   roundNumber: number;
@@ -332,7 +353,7 @@ export type CommitResponse = Message<"twinstore.v1.CommitResponse"> & {
 
   /**
    * Current records of one or more failed conditions. If a record has come to satisfy its condition since the
-   * check, its conflict has the version that failed, and no value.
+   * check, its conflict has the version that failed, and no value. Empty if another request ended the attempt.
    *
    * @generated from field: repeated twinstore.v1.Record conflicts = 4;
    */
@@ -352,6 +373,13 @@ export type CommitResponse = Message<"twinstore.v1.CommitResponse"> & {
    * @generated from field: optional uint32 next_round_number = 6;
    */
   nextRoundNumber?: number;
+
+  /**
+   * With OUTCOME_CONDITION_FAILED of a transaction: the lowest attempt that can still run.
+   *
+   * @generated from field: optional uint32 next_attempt = 7;
+   */
+  nextAttempt?: number;
 
   /**
    * Set if the transaction committed in another cluster, whose backup was restored. `version` is that cluster's.
@@ -630,11 +658,27 @@ export type GetTransactionRequest = Message<"twinstore.v1.GetTransactionRequest"
   transactionId: string;
 
   /**
-   * The key of one of the transaction's mutations.
+   * Instead of `outcome_key`: the key of one of the transaction's mutations. Unless the transaction has committed
+   * under the name "KEYSPACE/", the lookup reads every volume of that keyspace.
    *
    * @generated from field: string key = 2;
    */
   key: string;
+
+  /**
+   * As in CommitRequest.
+   *
+   * @generated from field: string outcome_key = 3;
+   */
+  outcomeKey: string;
+
+  /**
+   * With `outcome_key`, which the token must be allowed to write: unless the transaction has committed, stores
+   * OUTCOME_ABORTED, so that it never will.
+   *
+   * @generated from field: bool abort_if_absent = 4;
+   */
+  abortIfAbsent: boolean;
 };
 
 /**
@@ -789,6 +833,13 @@ export enum Outcome {
    * @generated from enum value: OUTCOME_NOT_FOUND = 3;
    */
   NOT_FOUND = 3,
+
+  /**
+   * A GetTransaction with `abort_if_absent` has ended the transaction. No attempt has committed, or will.
+   *
+   * @generated from enum value: OUTCOME_ABORTED = 4;
+   */
+  ABORTED = 4,
 }
 
 /**
