@@ -5,6 +5,8 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from .type_check import build_checker
+
 Value = str | bytes | int
 JsonObject = dict[str, Any]
 
@@ -47,17 +49,25 @@ class Delete:
 
 
 Mutation = Put | Add | Delete
+check_mutations = build_checker(list[Mutation])
 
 
 @dataclass(frozen=True)
 class CommitResult:
-    """`is_committed` is False if a condition failed; `conflicts` then holds current records."""
+    """True if the transaction committed. After a failed condition, `conflicts` holds current records."""
 
     is_committed: bool
     version: int
     durability: str
     conflicts: list[Record]
     results: dict[str, int]
+    # After a failed condition: the `attempt` with which the same transaction id can be tried again.
+    next_attempt: int = 0
+    # Client.abort_transaction has ended it, so it can never commit.
+    is_aborted: bool = False
+
+    def __bool__(self) -> bool:
+        return self.is_committed
 
 
 @dataclass(frozen=True)
@@ -86,9 +96,7 @@ def encode_value(value: Value) -> JsonObject:
         return {"text": value}
     if isinstance(value, bytes):
         return {"data": base64.b64encode(value).decode()}
-    if isinstance(value, int) and not isinstance(value, bool):
-        return {"integer": str(value)}
-    raise TypeError(f"value has type {type(value).__name__}; expected str, bytes or int")
+    return {"integer": str(value)}
 
 
 def encode_mutation(mutation: Mutation) -> JsonObject:
@@ -99,14 +107,25 @@ def encode_mutation(mutation: Mutation) -> JsonObject:
             return {"key": key, "add": {"delta": str(delta), "returnValue": return_value}}
         case Delete(key):
             return {"key": key, "delete": {}}
-    raise TypeError(f"mutation has type {type(mutation).__name__}; expected Put, Add or Delete")
+
+
+@dataclass(frozen=True)
+class TransactionName:
+    transaction_id: str
+    outcome_key: str
+    # The library chose `outcome_key`, so the application may resend with the id alone.
+    uses_keyspace_names: bool = False
+
+    def encode_fields(self) -> JsonObject:
+        return {"transactionId": self.transaction_id, "outcomeKey": self.outcome_key}
 
 
 def encode_commit_request(
-    transaction_id: str, conditions: Mapping[str, int], mutations: Sequence[Mutation]
+    name: TransactionName, attempt: int, conditions: Mapping[str, int], mutations: Sequence[Mutation]
 ) -> JsonObject:
-    return {
-        "transactionId": transaction_id,
+    return name.encode_fields() | {
+        "usesKeyspaceNames": name.uses_keyspace_names,
+        "attempt": attempt,
         "conditions": [{"key": key, "version": str(version)} for key, version in conditions.items()],
         "mutations": [encode_mutation(mutation) for mutation in mutations],
     }
@@ -129,6 +148,8 @@ def decode_commit_result(response: JsonObject) -> CommitResult:
         durability=response["durability"],
         conflicts=[decode_record(record) for record in response["conflicts"]],
         results={result["key"]: int(result["value"]) for result in response["results"]},
+        next_attempt=response.get("nextAttempt", 0),
+        is_aborted=response["outcome"] == "OUTCOME_ABORTED",
     )
 
 
