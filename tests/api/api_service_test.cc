@@ -198,7 +198,7 @@ TEST_F(ApiServiceTest, AcceptsARestoredOutcomeWithTheMaximumOfResults) {
   v1::PutOutcomesRequest request;
   request.set_keyspace("north");
   v1::PutOutcomesRequest::Outcome& outcome = *request.add_outcomes();
-  outcome.set_transaction_id("t");
+  outcome.set_cell_id("t");
   outcome.mutable_value()->resize(kMaxOperationCount * kMaxKeyBytes);
   EXPECT_TRUE(validate_request(request, map));
 }

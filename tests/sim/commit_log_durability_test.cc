@@ -237,20 +237,6 @@ TEST_F(CommitLogDurability, L10TwoSiteRecordSurvivesTheLossOfTheOnlySiteThatAppl
   EXPECT_EQ(read_value("north/y").text(), "later");
 }
 
-TEST_F(CommitLogDurability, AcceptedLossMarksEarlierRestores) {
-  v1::BeginRestoreRequest begin;
-  begin.mutable_restore()->set_id("restore");
-  begin.mutable_restore()->set_prefix("north/restored/");
-  Client& admin = get_cluster().add_client(kNorth);
-  ASSERT_TRUE(get_scenario().wait_for_call<v1::ChangeResponse>(
-      [&](auto done) { admin.call_admin<v1::ChangeResponse>("BeginRestore", begin, {}, done); }));
-  commit_and_lose_south(make_increments("both", {"north/sum"}));
-  start_south_with_a_gap();
-  EXPECT_FALSE(get_cluster().get_map().get_settings().restores(0).precedes_accepted_loss());
-  ASSERT_NO_FATAL_FAILURE(destroy_north_and_accept_the_loss());
-  EXPECT_TRUE(get_cluster().get_map().get_settings().restores(0).precedes_accepted_loss());
-}
-
 // No later entry comes from the record's log, so the volume does not know that it was applied.
 TEST_F(CommitLogDurability, L10TwoSiteRecordInAGapDoesNotOverrideLaterWrites) {
   v1::CommitRequest request = make_increments("both", {"north/sum"});

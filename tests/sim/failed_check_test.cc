@@ -116,33 +116,21 @@ TEST_F(FailedCheckTest, FirstReplyReportsTheVersionOfALargeRecordThatWasDeletedA
   EXPECT_EQ(wait_for_commit(pending).value().conflicts(0).version(), version);
 }
 
-TEST_F(FailedCheckTest, ConditionsAreIgnoredOnlyIfBothRequestsAllowIt) {
-  struct Variant {
-    bool may_change_conditions;
-    bool has_condition;
-  };
-  const auto make_request = [](const std::string& id, Variant variant) {
+TEST_F(FailedCheckTest, ConditionsIdentifyAFailureButNotACommit) {
+  const auto make_request = [](const std::string& id, bool has_failing_condition) {
     v1::CommitRequest request = make_put(id, "north/unrecorded", "x");
-    request.set_resend_may_change_conditions(variant.may_change_conditions);
-    if (variant.has_condition) add_condition(request, kKey, 7);
+    if (has_failing_condition) add_condition(request, kKey, 7);
     return request;
   };
-  const std::array<Variant, 4> variants = {{{false, false}, {false, true}, {true, false}, {true, true}}};
-  int count = 0;
-  for (const Variant first : variants) {
-    for (const Variant second : variants) {
-      const std::string id = fmt::format("id{}", ++count);
-      const v1::Outcome outcome = commit_unrecorded(make_request(id, first)).value().outcome();
-      const Result<v1::CommitResponse> response = commit_unrecorded(make_request(id, second));
-      const bool is_resend =
-          first.has_condition || second.has_condition
-              ? (first.may_change_conditions == second.may_change_conditions &&
-                 (first.may_change_conditions || first.has_condition == second.has_condition))
-              : true;
-      ASSERT_EQ(response.has_value(), is_resend) << id;
-      EXPECT_TRUE(is_resend ? response->outcome() == outcome
-                            : response.error().code == ErrorCode::kAlreadyExists)
-          << id;
+  for (const bool first_fails : {false, true}) {
+    for (const bool second_fails : {false, true}) {
+      const std::string id = fmt::format("id-{}-{}", first_fails, second_fails);
+      const v1::CommitResponse first = commit_unrecorded(make_request(id, first_fails)).value();
+      const v1::CommitResponse second = commit_unrecorded(make_request(id, second_fails)).value();
+      EXPECT_EQ(second.outcome(), first_fails ? v1::OUTCOME_CONDITION_FAILED : v1::OUTCOME_COMMITTED) << id;
+      EXPECT_EQ(second.version(), first.version()) << id;
+      EXPECT_EQ(second.next_attempt(), first_fails ? 1 : 0) << id;
+      EXPECT_EQ(second.conflicts_size(), first_fails && second_fails ? 1 : 0) << id;
     }
   }
 }

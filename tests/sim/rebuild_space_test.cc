@@ -200,7 +200,8 @@ TEST_F(RebuildSpaceTest, LogWithoutRoomIsExpectedToFillItsDiskWithOutcomes) {
   const std::string key = find_volume_key(other_volume);
   for (int index = 0; index < 10'000 && get_max_used_percent() < 95; ++index) {
     const std::string id = fmt::format("{:x<100}", index);
-    if (find_outcome_volume(get_cluster().get_map(), key, id) != log_volume) continue;
+    if (find_outcome_volume(get_cluster().get_map(), {std::string(get_keyspace_name(key)), id}) != log_volume)
+      continue;
     ASSERT_TRUE(is_committed(get_scenario().commit(make_put(id, key, std::to_string(++write_count_)))));
     run_for(500ms);
   }

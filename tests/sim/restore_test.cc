@@ -1,5 +1,5 @@
 // Restores, as nodes with outdated maps see them.
-#include "common/outcome_merger.h"
+#include "common/outcome_restorer.h"
 #include "node/node.h"
 #include "tests/sim/scenario_test.h"
 
@@ -13,6 +13,7 @@ class RestoreTest : public ScenarioTest {
     v1::BeginRestoreRequest begin;
     begin.mutable_restore()->set_id(id);
     begin.mutable_restore()->set_prefix(kKey);
+    begin.mutable_restore()->set_updates_outcomes(true);
     begin.mutable_restore()->set_source_cluster_id(get_cluster().get_map().get_settings().cluster_id());
     Client& admin = get_cluster().add_client(kNorth, {get_owner()});
     ASSERT_TRUE(
@@ -24,16 +25,39 @@ class RestoreTest : public ScenarioTest {
       return std::ranges::count(restores, id, &v1::Restore::id) == 1;
     }));
   }
+
+  // Makes the write of `commit` to kKey uncertain. `result` gets the reply.
+  void send_mark(const std::string& restore_id, const v1::CommitRequest& request,
+                 const v1::CommitResponse& commit, NodeId node,
+                 std::optional<Result<v1::PutOutcomesResponse>>& result) {
+    wire::StoredOutcome outcome =
+        make_transaction_plan(get_cluster().get_map(), request, {{"north/"}}, 0).outcome();
+    outcome.clear_request_hash();
+    *outcome.mutable_response() = commit;
+    outcome.set_key_spans(encode_spans({{KeyRange::from_key(kKey), kUncertain}}));
+    v1::PutOutcomesRequest put;
+    put.set_keyspace("north");
+    put.set_restore_id(restore_id);
+    put.add_outcomes()->set_cell_id(request.transaction_id());
+    put.mutable_outcomes(0)->set_value(outcome.SerializeAsString());
+    get_cluster()
+        .add_client(kNorth, {node})
+        .put_outcomes(put, {.timeout = 10s},
+                      [&](Result<v1::PutOutcomesResponse> reply) { result = std::move(reply); });
+  }
 };
 
 TEST_F(RestoreTest, NodeThatMissedARestoreDoesNotConfirmAResend) {
   start_cluster(1);
   const NodeId stale_node = get_south_member();
   const v1::CommitRequest request = make_put("payment", kKey, "paid");
-  ASSERT_TRUE(is_committed(wait_for_commit(start_commit(request, stale_node))));
+  const v1::CommitResponse commit = wait_for_commit(start_commit(request, stale_node)).value();
 
   const FaultId fault = hold_messages(Message::kMapUpdate, {stale_node});
   ASSERT_NO_FATAL_FAILURE(begin_restore("restore"));
+  std::optional<Result<v1::PutOutcomesResponse>> marked;
+  send_mark("restore", request, commit, get_owner(), marked);
+  ASSERT_TRUE(wait_until([&] { return marked.has_value(); }) && marked && *marked);
 
   const PendingCommit resend = start_commit(request, stale_node);
   run_for(200ms);
@@ -41,6 +65,22 @@ TEST_F(RestoreTest, NodeThatMissedARestoreDoesNotConfirmAResend) {
   const Result<v1::CommitResponse> result = wait_for_commit(resend);
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error().code, ErrorCode::kFailedPrecondition);
+}
+
+TEST_F(RestoreTest, CommitInTransitDoesNotWriteWithinARestore) {
+  start_cluster(1);
+  ASSERT_TRUE(put_text("restored"));
+  const FaultId fault = hold_messages(Message::kLock, {get_owner()});
+  const PendingCommit payment = start_commit(make_put("payment", kKey, "paid"), get_south_member(), 10s);
+  run_for(50ms);
+  ASSERT_NO_FATAL_FAILURE(begin_restore("restore"));
+  ASSERT_FALSE(payment->has_value());
+  get_network().remove_fault(fault);
+  const Result<v1::CommitResponse> result = wait_for_commit(payment);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(read_value().text(), "restored");
+  EXPECT_TRUE(put_text("outside", "north/y"));
 }
 
 TEST_F(RestoreTest, BatchInTransitDoesNotCommitAfterALaterRestoreHasBegun) {
@@ -75,50 +115,26 @@ TEST_F(RestoreTest, RestoreThatTheMapHasDroppedCannotContinue) {
   EXPECT_EQ(read_value().text(), "restored");
   // An application may use an id of the same form.
   EXPECT_TRUE(is_committed(commit_batch(std::string(id.size(), 'a'))));
-
-  v1::BeginRestoreRequest continuation;
-  continuation.mutable_restore()->set_id(id);
-  continuation.mutable_restore()->set_prefix("south/restored/");
-  continuation.mutable_restore()->set_source_cluster_id("other");
-  Client& admin = get_cluster().add_client(kNorth, {get_owner()});
-  const auto change =
-      get_scenario().wait_for_call<v1::ChangeResponse>([&](const Completion<v1::ChangeResponse>& done) {
-        admin.call_admin("BeginRestore", continuation, {}, done);
-      });
-  ASSERT_FALSE(change);
-  EXPECT_EQ(change.error().code, ErrorCode::kFailedPrecondition);
 }
 
-TEST_F(RestoreTest, OutcomeInTransitIsNotStoredAfterAnotherBackup) {
+TEST_F(RestoreTest, OutcomeInTransitIsNotStoredAfterALaterRestoreHasBegun) {
   start_cluster(1);
-  Client& admin = get_cluster().add_client(kSouth, {get_south_member()});
-  std::optional<Result<v1::PutOutcomesResponse>> result;
-  const auto send_outcome = [&] {
-    wire::StoredOutcome outcome;
-    outcome.mutable_response()->set_outcome(v1::OUTCOME_COMMITTED);
-    v1::PutOutcomesRequest request;
-    request.set_keyspace("north");
-    request.set_stored_backups_hash(
-        hash_stored_backups(RestoreHistory(get_cluster().get_map().get_settings()), "north"));
-    request.add_outcomes()->set_transaction_id("payment");
-    request.mutable_outcomes(0)->set_value(outcome.SerializeAsString());
-    result.reset();
-    admin.put_outcomes(request, {.timeout = 10s},
-                       [&](Result<v1::PutOutcomesResponse> reply) { result = std::move(reply); });
-  };
-  const auto wait_for_error_code = [&]() -> std::optional<ErrorCode> {
-    if (!wait_until([&] { return result.has_value(); }) || !result) return ErrorCode::kDeadlineExceeded;
-    return *result ? std::nullopt : std::optional(result->error().code);
-  };
+  const v1::CommitRequest request = make_put("payment", kKey, "paid");
+  const v1::CommitResponse commit = wait_for_commit(start_commit(request, get_owner())).value();
+  ASSERT_NO_FATAL_FAILURE(begin_restore("first"));
+  ASSERT_TRUE(wait_until([&] {
+    return !get_cluster().get_node(get_south_member()).get_map().get_settings().restores().empty();
+  }));
   const FaultId fault = hold_messages(Message::kLock, {get_owner()});
   const auto lock_count = count_messages(&Message::has_lock);
-  send_outcome();
+  std::optional<Result<v1::PutOutcomesResponse>> marked;
+  send_mark("first", request, commit, get_south_member(), marked);
   ASSERT_TRUE(wait_until([&] { return *lock_count > 0; }));
-  ASSERT_NO_FATAL_FAILURE(begin_restore("other"));
+  ASSERT_NO_FATAL_FAILURE(begin_restore("second"));
   get_network().remove_fault(fault);
-  EXPECT_EQ(wait_for_error_code(), ErrorCode::kAborted);
-  send_outcome();
-  EXPECT_EQ(wait_for_error_code(), std::nullopt);
+  ASSERT_TRUE(wait_until([&] { return marked.has_value(); }) && marked && !*marked);
+  EXPECT_EQ(marked->error().code, ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(wait_for_commit(start_commit(request, get_owner())).value().version(), commit.version());
 }
 
 }  // namespace

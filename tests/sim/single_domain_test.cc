@@ -33,6 +33,7 @@ class SingleDomainTest : public ScenarioTest {
     };
     v1::BeginRestoreRequest begin;
     begin.mutable_restore()->set_id("restore");
+    begin.mutable_restore()->set_updates_outcomes(true);
     begin.mutable_restore()->set_source_cluster_id(get_cluster().get_map().get_settings().cluster_id());
     begin.mutable_restore()->set_begin_version(begin_version);
     ASSERT_TRUE(change_map("BeginRestore", begin));

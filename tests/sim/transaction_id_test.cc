@@ -1,4 +1,4 @@
-// A transaction id takes effect once in a keyspace, and a version identifies one value.
+// A transaction commits once under its names, and a version identifies one value.
 #include "tests/sim/scenario_test.h"
 
 namespace twinstore::sim {
@@ -15,6 +15,14 @@ class TransactionIdTest : public ScenarioTest {
   Result<v1::CommitResponse> commit(const v1::CommitRequest& request) {
     return get_scenario().wait_for_call<v1::CommitResponse>(
         [&](auto done) { client_->commit(request, {}, std::move(done)); });
+  }
+
+  Result<v1::CommitResponse> look_up(const std::string& transaction_id, const std::string& key) {
+    v1::GetTransactionRequest request;
+    request.set_transaction_id(transaction_id);
+    request.set_key(key);
+    return get_scenario().wait_for_call<v1::CommitResponse>(
+        [&](auto done) { client_->get_transaction(request, {}, std::move(done)); });
   }
 
   int64_t read_integer(const std::string& key) {
@@ -36,8 +44,8 @@ class TransactionIdTest : public ScenarioTest {
 };
 
 TEST_F(TransactionIdTest, ReorderedMutationsApplyOnce) {
-  ASSERT_TRUE(is_committed(commit(make_increments("id", {"north/a", "south/b"}))));
-  expect_reuse_refused(make_increments("id", {"south/b", "north/a"}));
+  const Timestamp version = commit(make_increments("id", {"north/a", "south/b"})).value().version();
+  EXPECT_EQ(commit(make_increments("id", {"south/b", "north/a"})).value().version(), version);
   EXPECT_EQ(read_integer("north/a"), 5);
   EXPECT_EQ(read_integer("south/b"), 5);
 }
@@ -51,11 +59,89 @@ TEST_F(TransactionIdTest, OtherKeysOfAnyMutatedKeyspaceAreRefused) {
   }
 }
 
-TEST_F(TransactionIdTest, FailedConditionUsesTheIdInEveryMutatedKeyspace) {
+TEST_F(TransactionIdTest, FailedConditionEndsTheAttemptInEveryMutatedKeyspace) {
   v1::CommitRequest request = make_increments("id", {"north/a", "south/b"});
   add_condition(request, "north/absent", 7);
   ASSERT_EQ(commit(request).value().outcome(), v1::OUTCOME_CONDITION_FAILED);
-  expect_reuse_refused(make_increments("id", {"south/c"}));
+  v1::CommitRequest changed = make_increments("id", {"south/c"});
+  const v1::CommitResponse ended = commit(changed).value();
+  EXPECT_EQ(ended.outcome(), v1::OUTCOME_CONDITION_FAILED);
+  EXPECT_EQ(read_integer("south/c"), 0);
+  changed.set_attempt(ended.next_attempt());
+  EXPECT_TRUE(is_committed(commit(changed)));
+  EXPECT_EQ(read_integer("south/c"), 5);
+}
+
+TEST_F(TransactionIdTest, DuplicateOfAFailedAttemptNeverCommits) {
+  v1::CommitRequest insert = make_increments("id", {"north/a"});
+  insert.set_outcome_key("north/a");
+  insert.set_attempt(3);
+  add_condition(insert, "south/plate", 0);
+  v1::CommitRequest holder = make_put("holder", "south/plate", "taken");
+  ASSERT_TRUE(is_committed(commit(holder)));
+  ASSERT_EQ(commit(insert).value().next_attempt(), 4);
+  holder.set_transaction_id("release");
+  holder.mutable_mutations(0)->mutable_delete_();
+  ASSERT_TRUE(is_committed(commit(holder)));
+  for (const uint32_t attempt : {3, 0}) {
+    insert.set_attempt(attempt);
+    EXPECT_EQ(commit(insert).value().next_attempt(), 4);
+  }
+  EXPECT_EQ(read_integer("north/a"), 0);
+}
+
+TEST_F(TransactionIdTest, MutatedOutcomeKeyAddsNoVolume) {
+  for (int index = 0; index < 20; ++index) {
+    v1::CommitRequest request = make_increments(fmt::format("id{}", index), {"north/a", "south/b"});
+    request.set_outcome_key("north/a");
+    const ClusterMap& map = get_cluster().get_map();
+    const auto count =
+        count_messages([volumes = std::array{map.find_key_volume("north/a"), map.find_key_volume("south/b")}](
+                           const Message& message) {
+          return message.has_lock() && std::ranges::count(volumes, message.lock().volume()) == 0;
+        });
+    ASSERT_TRUE(is_committed(commit(request)));
+    EXPECT_EQ(*count, 0);
+  }
+}
+
+TEST_F(TransactionIdTest, LookupByAMutatedKeyFindsACommitUnderAnyOutcomeKey) {
+  v1::CommitRequest request = make_increments("id", {"north/a", "north/b", "south/c", "south/d"});
+  request.set_outcome_key("north/unwritten");
+  const Timestamp version = commit(request).value().version();
+  for (const v1::Mutation& mutation : request.mutations())
+    EXPECT_EQ(look_up("id", mutation.key()).value().version(), version) << mutation.key();
+  EXPECT_EQ(look_up("id", "south/other").value().outcome(), v1::OUTCOME_NOT_FOUND);
+  EXPECT_EQ(look_up("i", "south/c").value().outcome(), v1::OUTCOME_NOT_FOUND);
+}
+
+TEST_F(TransactionIdTest, RequestInTransitDoesNotCommitAfterAnAbort) {
+  v1::CommitRequest request = make_increments("id", {"north/a"});
+  request.set_outcome_key("north/a");
+  const NodeId owner =
+      get_cluster().get_map().find_owner_node(get_cluster().get_map().find_key_volume("north/a"));
+  const FaultId fault =
+      hold_selected_messages([](const Message& message) { return message.lock().transaction_id() == "id"; });
+  const auto pending = std::make_shared<PendingCommit::element_type>();
+  get_cluster()
+      .add_client(kNorth, {list_other_nodes(owner).front()})
+      .commit(request, {.timeout = 10s}, [pending](auto result) { *pending = std::move(result); });
+  run_for(50ms);
+  ASSERT_FALSE(pending->has_value());
+  v1::GetTransactionRequest abort;
+  abort.set_transaction_id("id");
+  abort.set_outcome_key("north/a");
+  abort.set_abort_if_absent(true);
+  Client& client = get_cluster().add_client(kSouth);
+  EXPECT_EQ(get_scenario()
+                .wait_for_call<v1::CommitResponse>(
+                    [&](auto done) { client.get_transaction(abort, {}, std::move(done)); })
+                .value()
+                .outcome(),
+            v1::OUTCOME_ABORTED);
+  get_network().remove_fault(fault);
+  EXPECT_EQ(wait_for_commit(pending).value().outcome(), v1::OUTCOME_ABORTED);
+  EXPECT_EQ(read_integer("north/a"), 0);
 }
 
 class RecordVersionTest : public ScenarioTest {};

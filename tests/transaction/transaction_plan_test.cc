@@ -14,7 +14,9 @@ TEST(TransactionPlanTest, RecordEstimateCoversEveryCopyOfEveryVariableField) {
   outcomes[0].set_error(key);
   outcomes[1].mutable_response()->add_conflicts()->set_key(key);
   outcomes[2].mutable_response()->add_results()->set_key(key);
-  outcomes[3].add_write_prefixes(key);
+  outcomes[3].add_names(key);
+  outcomes[3].add_copies(key);
+  outcomes[3].set_key_spans(key);
   for (const int index : {2, 3}) outcomes.at(index).mutable_response()->set_outcome(v1::OUTCOME_COMMITTED);
   for (const wire::StoredOutcome& outcome : outcomes) {
     wire::CommitRecord record;
