@@ -45,6 +45,8 @@ def increment_with_library(lab: Lab) -> None:
                     transaction_id=transaction_id,
                 )
             except library.TwinstoreError as error:
+                if error.code == "already_exists" and transaction_id in unknown_ids:
+                    break
                 if error.is_outcome_unknown:
                     unknown_ids.add(transaction_id)
                 if transaction_id not in unknown_ids:
@@ -52,8 +54,8 @@ def increment_with_library(lab: Lab) -> None:
                 if get_time() > deadline:
                     raise TimeoutError(f"{transaction_id} was not settled in {SETTLE_TIMEOUT_S} s: {error}") from error
             else:
-                incremented_keys.append(key)
-                return
+                break
+        incremented_keys.append(key)
 
     with ThreadPoolExecutor(12) as executor:
         for action in ("pause", "power-loss", "hang"):

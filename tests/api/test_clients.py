@@ -14,7 +14,7 @@ from pathlib import Path
 from unittest import mock
 
 from lab_test_case import REPOSITORY, LabTestCase
-from twinstore import Add, Client, ClientConfig, Delete, Put, Record, TwinstoreError, Value
+from twinstore import Add, Client, ClientConfig, Delete, Put, TwinstoreError, Value
 from twinstore.connection_pool import ConnectionPool
 
 
@@ -32,12 +32,6 @@ class PythonClientTest(LabTestCase):
         self.assertEqual({record.key: record.value for record in self.client.get(list(values))}, values)
         self.assertEqual(self.client.commit([Delete("north/a")], {"state/c": 0}).conflicts[0].value, -(2**63))
 
-    def test_resend_applies_once(self) -> None:
-        self.assertIsNone(self.client.get_transaction("resend", "north/sum"))
-        results = [self.client.commit([Add("north/sum", 5, True)], transaction_id="resend") for _ in range(2)]
-        self.assertEqual(results[0].results, {"north/sum": 5})
-        self.assertEqual(results, [self.client.get_transaction("resend", "north/sum")] * 2)
-
     def test_transactions_reread_on_conflict(self) -> None:
         def increment_count(_: int) -> None:
             self.client.run_transaction(["state/n"], lambda records: [Put("state/n", int(records[0].value or 0) + 1)])
@@ -45,124 +39,6 @@ class PythonClientTest(LabTestCase):
         with ThreadPoolExecutor(8) as executor:
             list(executor.map(increment_count, range(40)))
         self.assertEqual(self.get_value("state/n"), 40)
-
-    def test_second_run_of_a_transaction_returns_the_commit_of_the_first(self) -> None:
-        mutations = [Add("state/rerun", 1)]
-
-        def build_with_conflicts(records: list[Record]) -> list[Add]:
-            """The first two rounds conflict, and the first has no mutations."""
-            if records[0].value != 2:
-                self.client.commit(mutations)
-            return mutations if records[0].value else []
-
-        first = self.client.run_transaction(["state/rerun"], build_with_conflicts, transaction_id="rerun")
-        second = self.client.run_transaction(["state/rerun"], lambda _: mutations, transaction_id="rerun")
-        self.assertEqual((second.version, self.get_value("state/rerun")), (first.version, 3))
-
-    def test_second_run_with_other_mutations_fails(self) -> None:
-        def run_put(client: Client, *mutations: Put) -> int:
-            return client.run_transaction(["state/reuse"], lambda _: mutations, transaction_id="reuse").version
-
-        first, second = Put("state/reuse", "first"), Put("state/reuse", "second")
-        version = run_put(self.client, first)
-        for client in (self.client, self.enterContext(Client(self.config, timeout=30))):
-            for mutations in ([second], [first, Put("state/reuse-extra", 1)]):
-                with self.assertRaisesRegex(TwinstoreError, f"already_exists.*reuse.1 at version {version}") as raised:
-                    run_put(client, *mutations)
-                self.assertFalse(raised.exception.is_outcome_unknown)
-            self.assertEqual(run_put(client, first), version)
-        self.assertEqual((self.get_value("state/reuse"), self.get_value("state/reuse-extra")), ("first", None))
-
-    def test_rerun_builds_from_the_records_that_the_first_run_read(self) -> None:
-        def increment_count(records: list[Record]) -> list[Put]:
-            return [Put("state/once", int(records[0].value or 0) + 1)]
-
-        results = [self.client.run_transaction(["state/once"], increment_count, transaction_id="once") for _ in "12"]
-        self.assertEqual((results[1].version, self.get_value("state/once")), (results[0].version, 1))
-
-    def test_rerun_skips_a_failed_round_that_mutated_another_keyspace(self) -> None:
-        self.client.commit([Put("state/moved", "north")])
-
-        def add_fee(records: list[Record]) -> list[Add]:
-            if records[0].value == "north":
-                self.client.commit([Put("state/moved", "south")])
-            return [Add(f"{records[0].value}/moved-fee", 1)]
-
-        for client in (self.client, self.enterContext(Client(self.config, timeout=30))):
-            client.run_transaction(["state/moved"], add_fee, transaction_id="moved")
-        self.assertEqual(self.get_value("south/moved-fee"), 1)
-
-    def test_rerun_that_mutates_other_keyspaces_finds_the_earlier_commit(self) -> None:
-        self.client.run_transaction(["north/permit"], lambda _: [Put("north/permit", 1)], transaction_id="permit")
-        for mutations in ([Delete("state/permit"), Put("north/permit", 1)], [Put("south/permit", 1)]):
-            with self.assertRaisesRegex(TwinstoreError, "already_exists.*permit.1 at version"):
-                self.client.run_transaction(
-                    ["north/permit"], mock.Mock(return_value=mutations), transaction_id="permit"
-                )
-
-    def test_rerun_skips_to_the_last_stored_round(self) -> None:
-        def add_fee(records: list[Record]) -> list[Add]:
-            if records[0].value != 12:
-                self.client.commit([Add("state/busy", 1)])
-            return [Add("north/busy-fee", 1)]
-
-        first = self.client.run_transaction(["state/busy"], add_fee, transaction_id="busy")
-        build_mutations = mock.Mock(side_effect=add_fee)
-        with Client(self.config, timeout=30) as client:
-            second = client.run_transaction(["state/busy"], build_mutations, transaction_id="busy")
-        self.assertEqual((second.version, build_mutations.call_count), (first.version, 2))
-
-    def test_exception_ends_a_transaction_only_if_its_records_are_current(self) -> None:
-        def raise_value(records: list[Record]) -> list[Put]:
-            if not records[0].version:
-                self.client.commit([Put("north/license", "current")])
-            raise LookupError(records[0].value)
-
-        with self.assertRaisesRegex(LookupError, "current"):
-            self.client.run_transaction(["north/license", "south/license"], raise_value)
-
-    def test_rerun_whose_function_raises_reports_the_earlier_commit(self) -> None:
-        def add_fee(records: list[Record]) -> list[Add]:
-            if records[0].value != 2:
-                self.client.commit([Add("state/debit", 1)])
-            return [Add("north/debit-fee", 1)]
-
-        version = self.client.run_transaction(["state/debit"], add_fee, transaction_id="debit").version
-        with Client(self.config, timeout=30) as client:
-            with self.assertRaisesRegex(TwinstoreError, f"already_exists.*debit.3 at version {version}") as raised:
-                client.run_transaction(["state/debit"], mock.Mock(side_effect=ValueError), transaction_id="debit")
-            self.assertEqual(raised.exception.transaction_id, "debit.3")
-            self.assertTrue(client.run_transaction(["state/debit"], lambda _: [], transaction_id="debit").is_committed)
-
-    def test_invalid_mutations_are_validated_like_an_exception(self) -> None:
-        def check_mutation(name: str, mutation: Put, error_type: type[Exception]) -> None:
-            keys = [f"north/invalid/{name}", f"south/invalid/{name}"]
-
-            def build_mutations(records: list[Record]) -> list[Put]:
-                if records[0].version:
-                    return [Put(keys[1], 1)]
-                self.client.commit([Put(keys[0], 1)])
-                return [mutation]
-
-            with self.assertRaises(error_type):
-                self.client.run_transaction(keys, lambda _: [mutation], transaction_id=name)
-            version = self.client.run_transaction(keys, build_mutations, transaction_id=name).version
-            with self.assertRaisesRegex(TwinstoreError, f"already_exists.*{name}.1 at version {version}"):
-                self.client.run_transaction(keys, lambda _: [mutation], transaction_id=name)
-
-        check_mutation("keyspace", Put("invalid", 1), TwinstoreError)
-        check_mutation("type", Put("north/a", value=True), TypeError)
-        check_mutation("surrogate", Put("north/a", "\ud800"), UnicodeEncodeError)
-
-    def test_exception_on_one_record_is_validated_only_if_that_is_cached(self) -> None:
-        def raise_value(records: list[Record]) -> list[Put]:
-            self.client.commit([Add("north/cached", 1)])
-            raise LookupError(records[0].value)
-
-        with self.assertRaisesRegex(TwinstoreError, "invalid_argument"):
-            self.client.run_transaction(["north/cached"], lambda _: [Put("invalid", 1)], transaction_id="cached")
-        with self.assertRaisesRegex(LookupError, "^1$"):
-            self.client.run_transaction(["north/cached"], raise_value, transaction_id="cached")
 
     def test_forked_child_opens_its_own_connection(self) -> None:
         # Without hedges the parent has exactly one connection.

@@ -102,15 +102,22 @@ class RetryTest(unittest.TestCase):
 
     def test_rerun_with_the_id_of_the_error_repeats_the_request(self) -> None:
         for transaction_id in (None, "receipt"):
-            self.send_request.side_effect = [{"records": []}, *[TwinstoreError("internal", "")] * 2]
+            self.send_request.side_effect = [{"records": []}, TwinstoreError("internal", "")] * 2
             bodies = []
             rerun_id = transaction_id
             for _ in range(2):
                 with self.assertRaises(TwinstoreError) as raised:
-                    self.client.run_transaction([], lambda _: [Add("north/sum", 1)], transaction_id=rerun_id)
+                    self.client.run_transaction(["north/a"], lambda _: [Add("north/sum", 1)], transaction_id=rerun_id)
+                self.assertEqual(raised.exception.outcome_key, "north/a")
                 rerun_id = raised.exception.transaction_id
                 bodies.append(self.send_request.call_args.args[3])
             self.assertEqual(bodies[0], bodies[1])
+
+    def test_refusal_after_an_unanswered_abort_is_unknown(self) -> None:
+        self.send_request.side_effect = [TwinstoreError("unknown", ""), TwinstoreError("unauthenticated", "")]
+        with self.assertRaises(TwinstoreError) as raised:
+            self.client.abort_transaction("receipt", "north/a")
+        self.assertTrue(raised.exception.is_outcome_unknown)
 
     def test_feed_lengthens_its_timeout_until_a_page_arrives(self) -> None:
         page = {"changes": [], "nextToken": "next", "startVersion": 0, "completeVersion": 0, "isCaughtUp": True}

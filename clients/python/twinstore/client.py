@@ -213,8 +213,9 @@ class Client:
         run with the same mutations returns that commit, and one with others or an exception raises "already_exists".
         """
         keys = list(keys)
+        first_key = keys[0] if keys else ""
         name = TransactionName(
-            transaction_id or uuid.uuid4().hex, outcome_key or next(iter(keys), ""), uses_keyspace_names=not outcome_key
+            transaction_id or uuid.uuid4().hex, outcome_key or first_key, uses_keyspace_names=not outcome_key
         )
         with name_errors(name.transaction_id, name.outcome_key):
             return self._run_attempts(name, keys, build_mutations, is_id_generated=not transaction_id)

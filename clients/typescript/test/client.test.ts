@@ -21,6 +21,7 @@ import {
   AdminService,
   Client,
   Durability,
+  getOutcomeKey,
   getTransactionId,
   isOutcomeUnknown,
   Outcome,
@@ -305,6 +306,7 @@ void test("an argument of the wrong type and an unknown name are refused", async
     ["commit", [makeRequest({ case: "add", value: 5n })], /operation.value has type bigint/],
     ["commit", [makeRequest({ case: "put", value: { kind: { case: "data", value: "text" } } })], /expected a Uint8Array/],
     ["getTransaction", [17, "north/a"], /transactionId has type number/],
+    ["getTransaction", ["id", { abortIfAbsent: true }], /key.abortIfAbsent is unknown/],
     ["readChanges", [{ prefix: "north/" }], /prefix has type Object/],
     ["runTransaction", ["north/a", () => []], /keys has type string/],
     ["runTransaction", [["north/a"], []], /buildMutations has type Array/],
@@ -329,18 +331,18 @@ void test("a lone surrogate is refused", async () => {
   assert.equal(await getValue(key), 5n);
 });
 
-void test("a rerun skips to the last stored round", async (context) => {
+void test("a rerun returns the commit of a late attempt", async (context) => {
   const key = "state/typescript/skip";
-  let roundCount = 0;
+  let callCount = 0;
   const buildMutations = async () => {
-    if (++roundCount <= 12) await client.commit(makeAddRequest(`typescript-skip-conflict-${roundCount}`, key));
+    if (++callCount <= 12) await client.commit(makeAddRequest(`typescript-skip-conflict-${callCount}`, key));
     return makeAddRequest("", "north/typescript/skip").mutations;
   };
   const otherClient = new Client(config, { timeoutMs: 30_000 });
   context.after(() => otherClient.close());
   const { version } = await client.runTransaction([key], buildMutations, "typescript-skip");
   assert.equal((await otherClient.runTransaction([key], buildMutations, "typescript-skip")).version, version);
-  assert.equal(roundCount, 13 + 2);
+  assert.equal(callCount, 13 + 1);
 });
 
 void test("an exception ends a transaction only if its records are current", async () => {
@@ -356,7 +358,7 @@ void test("a rerun whose function throws reports the earlier commit", async () =
   const key = "north/typescript/debit";
   const { version } = await client.runTransaction([key], () => makeAddRequest("", key).mutations, "typescript-debit");
   const rerun = client.runTransaction([key], () => Promise.reject(new Error("insufficient funds")), "typescript-debit");
-  await assert.rejects(rerun, { code: Code.AlreadyExists, message: new RegExp(`debit.1 at version ${version}`) });
+  await assert.rejects(rerun, { code: Code.AlreadyExists, message: new RegExp(`version ${version}`) });
   assert.equal((await client.runTransaction([key], () => [], "typescript-debit")).outcome, Outcome.COMMITTED);
 });
 
@@ -377,18 +379,38 @@ void test("invalid mutations are validated like an exception", async () => {
     await assert.rejects(client.runTransaction(keys, () => mutations, id), { message: /invalid/ });
     const { version } = await client.runTransaction(keys, buildMutations, id);
     const rerun = client.runTransaction(keys, () => mutations, id);
-    await assert.rejects(rerun, { code: Code.AlreadyExists, message: new RegExp(`${id}.1 at version ${version}`) });
+    await assert.rejects(rerun, { code: Code.AlreadyExists, message: new RegExp(`version ${version}`) });
   }
 });
 
-void test("an exception on one record is validated only if that is cached", async () => {
-  const key = "north/typescript/cached";
-  await assert.rejects(client.runTransaction([key], () => makeAddRequest("", "invalid").mutations, "typescript-cached"));
-  const throwValue = async ([{ version }]: { version: bigint }[]) => {
-    await client.commit(makeAddRequest(`typescript-cached-${version}`, key));
-    throw new Error(version === 0n ? "cached" : "read");
-  };
-  await assert.rejects(client.runTransaction([key], throwValue, "typescript-cached"), { message: "read" });
+void test("a lookup and a plain resend find the commit of the helper", async () => {
+  const request = makeAddRequest("typescript-lookup", "north/typescript/lookup");
+  const { version } = await client.runTransaction(["state/typescript/fee"], () => request.mutations, request.transactionId);
+  for (const key of ["north/typescript/lookup", { outcomeKey: "state/typescript/fee" }]) {
+    assert.equal((await client.getTransaction(request.transactionId, key)).version, version);
+  }
+  assert.equal((await client.commit(request)).version, version);
+});
+
+void test("an id commits once with each outcome key", async () => {
+  const key = "north/typescript/outcome-key";
+  for (const office of ["a", "b", "a", "b"]) {
+    await client.runTransaction([key], () => makeAddRequest("", key).mutations, "typescript-shared", `south/typescript/${office}`);
+  }
+  assert.equal(await getValue(key), 10n);
+});
+
+void test("the name of an error aborts its transaction", async (context) => {
+  const key = "north/typescript/abort";
+  const request = makeAddRequest("typescript-abort", key);
+  const { mock } = context.mock.method(Dispatcher.prototype, "dispatchCall");
+  mock.mockImplementationOnce(() => Promise.reject(new ConnectError("no reply")));
+  const error = await client.commit(request).catch((reason: unknown) => reason);
+  assert.equal((await client.abortTransaction(getTransactionId(error) ?? "", getOutcomeKey(error) ?? "")).outcome, Outcome.ABORTED);
+  assert.equal(mock.calls[1].arguments[0]?.isReadOnly, false);
+  assert.equal((await client.commit(request)).outcome, Outcome.ABORTED);
+  await assert.rejects(client.runTransaction([key], () => request.mutations, request.transactionId), /can never commit/);
+  assert.equal(await getValue(key), undefined);
 });
 
 void test("a feed lengthens its timeout until a page arrives", async (context) => {
@@ -425,7 +447,8 @@ void test("a rerun with the generated id of an unknown outcome applies once", as
     throw new ConnectError("the reply was lost");
   });
   const error = await client.runTransaction([key], buildMutations).catch((reason: unknown) => reason);
-  await client.runTransaction([key], buildMutations, getTransactionId(error));
+  const { version } = await client.runTransaction([key], buildMutations, getTransactionId(error));
+  assert.equal((await client.abortTransaction(getTransactionId(error) ?? "", getOutcomeKey(error) ?? "")).version, version);
   assert.equal(await getValue(key), 5n);
 });
 
@@ -482,11 +505,11 @@ void test("concurrent transactions reread on conflict", async () => {
 void test("a second run of a transaction returns the commit of the first", async () => {
   const key = "state/typescript/rerun";
   const { mutations } = makeAddRequest("", key);
-  // Its first two rounds conflict, and the first has no mutations.
-  let roundCount = 0;
+  // Its first two attempts conflict, and the first has no mutations.
+  let callCount = 0;
   const buildWithConflicts = async () => {
-    if (++roundCount <= 2) await client.commit(makeAddRequest(`typescript-conflict-${roundCount}`, key));
-    return roundCount === 1 ? [] : mutations;
+    if (++callCount <= 2) await client.commit(makeAddRequest(`typescript-conflict-${callCount}`, key));
+    return callCount === 1 ? [] : mutations;
   };
   const first = await client.runTransaction([key], buildWithConflicts, "typescript-rerun");
   assert.equal((await client.runTransaction([key], () => mutations, "typescript-rerun")).version, first.version);
@@ -505,7 +528,7 @@ void test("a second run with other mutations fails", async () => {
       "typescript-reuse",
     );
   const { version } = await runPut(client, (text) => `${text}first`);
-  assert.equal((await runPut(client, (text) => `${text}first`)).version, version);
+  await assert.rejects(runPut(client, (text) => `${text}first`), { code: Code.AlreadyExists });
   const otherClient = new Client(config, { timeoutMs: 30_000 });
   for (const runningClient of [client, otherClient]) {
     await assert.rejects(
