@@ -12,28 +12,11 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file twinstore/v1/restore.proto.
  */
 export const file_twinstore_v1_restore: GenFile = /*@__PURE__*/
-  fileDesc("Chp0d2luc3RvcmUvdjEvcmVzdG9yZS5wcm90bxIMdHdpbnN0b3JlLnYxIhsKCUtleUhhc2hlcxIOCgZoYXNoZXMYASADKAYimgUKB1Jlc3RvcmUSCgoCaWQYASABKAkSDgoGcHJlZml4GAIgASgJEhEKCXN0YXJ0X2tleRgDIAEoCRIPCgdlbmRfa2V5GAQgASgJEhkKEXNvdXJjZV9jbHVzdGVyX2lkGAUgASgJEhYKDnNvdXJjZV92ZXJzaW9uGAYgASgEEi4KD3NvdXJjZV9yZXN0b3JlcxgHIAMoCzIVLnR3aW5zdG9yZS52MS5SZXN0b3JlEhYKDmtlZXBzX2V4aXN0aW5nGAggASgIEhUKDWJlZ2luX3ZlcnNpb24YCSABKAQSEwoLZW5kX3ZlcnNpb24YCiABKAQSIwoWc291cmNlX2NyZWF0aW9uX21pY3JvcxgLIAEoBEgAiAEBEhIKCmNsdXN0ZXJfaWQYDCABKAkSFwoPY3JlYXRpb25fbWljcm9zGA0gASgEEhYKDmxhY2tzX291dGNvbWVzGA4gASgIEi0KDHdyaXR0ZW5fa2V5cxgPIAEoCzIXLnR3aW5zdG9yZS52MS5LZXlIYXNoZXMSKgoJa2VwdF9rZXlzGBAgASgLMhcudHdpbnN0b3JlLnYxLktleUhhc2hlcxISCgppc19zdW1tYXJ5GBEgASgIEiMKFnByZXZpb3VzX2JlZ2luX3ZlcnNpb24YEiABKARIAYgBARIhChRzb3VyY2VfYmVnaW5fdmVyc2lvbhgTIAEoBEgCiAEBEhgKEG91dGNvbWVzX3ZlcnNpb24YFCABKAQSHgoWcHJlY2VkZXNfYWNjZXB0ZWRfbG9zcxgVIAEoCEIZChdfc291cmNlX2NyZWF0aW9uX21pY3Jvc0IZChdfcHJldmlvdXNfYmVnaW5fdmVyc2lvbkIXChVfc291cmNlX2JlZ2luX3ZlcnNpb24iUQoTQmVnaW5SZXN0b3JlUmVxdWVzdBImCgdyZXN0b3JlGAEgASgLMhUudHdpbnN0b3JlLnYxLlJlc3RvcmUSEgoKaXNfZHJ5X3J1bhgCIAEoCCLEAQoURmluaXNoUmVzdG9yZVJlcXVlc3QSCgoCaWQYASABKAkSEwoLZW5kX3ZlcnNpb24YAiABKAQSHAoUY2hhbmdlZF9yZWNvcmRfY291bnQYAyABKAQSEgoKaXNfZHJ5X3J1bhgEIAEoCBItCgx3cml0dGVuX2tleXMYBSABKAsyFy50d2luc3RvcmUudjEuS2V5SGFzaGVzEioKCWtlcHRfa2V5cxgGIAEoCzIXLnR3aW5zdG9yZS52MS5LZXlIYXNoZXMiFQoTTGlzdFJlc3RvcmVzUmVxdWVzdCLIAQoUTGlzdFJlc3RvcmVzUmVzcG9uc2USJwoIcmVzdG9yZXMYASADKAsyFS50d2luc3RvcmUudjEuUmVzdG9yZRIXCg9jcmVhdGlvbl9taWNyb3MYAiABKAQSPgoJa2V5c3BhY2VzGAMgAygLMisudHdpbnN0b3JlLnYxLkxpc3RSZXN0b3Jlc1Jlc3BvbnNlLktleXNwYWNlGi4KCEtleXNwYWNlEgwKBG5hbWUYASABKAkSFAoMdm9sdW1lX2NvdW50GAIgASgNIowCChJQdXRPdXRjb21lc1JlcXVlc3QSEAoIa2V5c3BhY2UYASABKAkSGQoRc291cmNlX2NsdXN0ZXJfaWQYAiABKAkSOgoIb3V0Y29tZXMYAyADKAsyKC50d2luc3RvcmUudjEuUHV0T3V0Y29tZXNSZXF1ZXN0Lk91dGNvbWUSIwoWc291cmNlX2NyZWF0aW9uX21pY3JvcxgEIAEoBEgAiAEBEhsKE3N0b3JlZF9iYWNrdXBzX2hhc2gYBSABKAYaMAoHT3V0Y29tZRIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRINCgV2YWx1ZRgCIAEoDEIZChdfc291cmNlX2NyZWF0aW9uX21pY3JvcyIVChNQdXRPdXRjb21lc1Jlc3BvbnNlIpQBChBDb250aW51b3VzQmFja3VwEgwKBG5hbWUYASABKAkSGgoScmVzdG9yYWJsZV92ZXJzaW9uGAIgASgEEhUKDXNhdmVkX3ZlcnNpb24YAyABKAQSGAoLYWdlX3NlY29uZHMYBCABKARIAIgBARIVCg1yZXBvc2l0b3J5X2lkGAUgASgJQg4KDF9hZ2Vfc2Vjb25kcyKVAQoTUmVwb3J0QmFja3VwUmVxdWVzdBIMCgRuYW1lGAEgASgJEhoKEnJlc3RvcmFibGVfdmVyc2lvbhgCIAEoBBIVCg1zYXZlZF92ZXJzaW9uGAMgASgEEhIKCmlzX2RyeV9ydW4YBCABKAgSFQoNcmVwb3NpdG9yeV9pZBgFIAEoCRISCgppc19zdGFsbGVkGAYgASgIIjcKE0ZvcmdldEJhY2t1cFJlcXVlc3QSDAoEbmFtZRgBIAEoCRISCgppc19kcnlfcnVuGAIgASgIItIBChRBdWRpdFRyYW5zZmVyUmVxdWVzdBI1CgRraW5kGAEgASgOMicudHdpbnN0b3JlLnYxLkF1ZGl0VHJhbnNmZXJSZXF1ZXN0LktpbmQSDwoHc3ViamVjdBgCIAEoCRISCgppc19kcnlfcnVuGAMgASgIIl4KBEtpbmQSFAoQS0lORF9VTlNQRUNJRklFRBAAEg8KC0tJTkRfRVhQT1JUEAESDwoLS0lORF9JTVBPUlQQAhIPCgtLSU5EX0JBQ0tVUBADEg0KCUtJTkRfVU5ETxAEMmQKDlJlc3RvcmVTZXJ2aWNlElIKC1B1dE91dGNvbWVzEiAudHdpbnN0b3JlLnYxLlB1dE91dGNvbWVzUmVxdWVzdBohLnR3aW5zdG9yZS52MS5QdXRPdXRjb21lc1Jlc3BvbnNlYgZwcm90bzM");
+  fileDesc("Chp0d2luc3RvcmUvdjEvcmVzdG9yZS5wcm90bxIMdHdpbnN0b3JlLnYxIrEDCgdSZXN0b3JlEgoKAmlkGAEgASgJEg4KBnByZWZpeBgCIAEoCRIRCglzdGFydF9rZXkYAyABKAkSDwoHZW5kX2tleRgEIAEoCRIZChFzb3VyY2VfY2x1c3Rlcl9pZBgFIAEoCRIWCg5zb3VyY2VfdmVyc2lvbhgGIAEoBBIuCg9zb3VyY2VfcmVzdG9yZXMYByADKAsyFS50d2luc3RvcmUudjEuUmVzdG9yZRIWCg5rZWVwc19leGlzdGluZxgIIAEoCBIVCg1iZWdpbl92ZXJzaW9uGAkgASgEEhMKC2VuZF92ZXJzaW9uGAogASgEEiMKFnNvdXJjZV9jcmVhdGlvbl9taWNyb3MYCyABKARIAIgBARISCgpjbHVzdGVyX2lkGAwgASgJEhcKD2NyZWF0aW9uX21pY3JvcxgNIAEoBBISCgppc19zdW1tYXJ5GBEgASgIEhgKEHVwZGF0ZXNfb3V0Y29tZXMYFiABKAgSGAoQaGFzX29sZF9vdXRjb21lcxgXIAEoCEIZChdfc291cmNlX2NyZWF0aW9uX21pY3Jvc0oECA4QEUoECBIQFiJRChNCZWdpblJlc3RvcmVSZXF1ZXN0EiYKB3Jlc3RvcmUYASABKAsyFS50d2luc3RvcmUudjEuUmVzdG9yZRISCgppc19kcnlfcnVuGAIgASgIInUKFEZpbmlzaFJlc3RvcmVSZXF1ZXN0EgoKAmlkGAEgASgJEhMKC2VuZF92ZXJzaW9uGAIgASgEEhwKFGNoYW5nZWRfcmVjb3JkX2NvdW50GAMgASgEEhIKCmlzX2RyeV9ydW4YBCABKAhKBAgFEAZKBAgGEAciFQoTTGlzdFJlc3RvcmVzUmVxdWVzdCLIAQoUTGlzdFJlc3RvcmVzUmVzcG9uc2USJwoIcmVzdG9yZXMYASADKAsyFS50d2luc3RvcmUudjEuUmVzdG9yZRIXCg9jcmVhdGlvbl9taWNyb3MYAiABKAQSPgoJa2V5c3BhY2VzGAMgAygLMisudHdpbnN0b3JlLnYxLkxpc3RSZXN0b3Jlc1Jlc3BvbnNlLktleXNwYWNlGi4KCEtleXNwYWNlEgwKBG5hbWUYASABKAkSFAoMdm9sdW1lX2NvdW50GAIgASgNIrMBChJQdXRPdXRjb21lc1JlcXVlc3QSEAoIa2V5c3BhY2UYASABKAkSOgoIb3V0Y29tZXMYAyADKAsyKC50d2luc3RvcmUudjEuUHV0T3V0Y29tZXNSZXF1ZXN0Lk91dGNvbWUSEgoKcmVzdG9yZV9pZBgGIAEoCRopCgdPdXRjb21lEg8KB2NlbGxfaWQYASABKAkSDQoFdmFsdWUYAiABKAxKBAgCEANKBAgEEAVKBAgFEAYiFQoTUHV0T3V0Y29tZXNSZXNwb25zZSKUAQoQQ29udGludW91c0JhY2t1cBIMCgRuYW1lGAEgASgJEhoKEnJlc3RvcmFibGVfdmVyc2lvbhgCIAEoBBIVCg1zYXZlZF92ZXJzaW9uGAMgASgEEhgKC2FnZV9zZWNvbmRzGAQgASgESACIAQESFQoNcmVwb3NpdG9yeV9pZBgFIAEoCUIOCgxfYWdlX3NlY29uZHMilQEKE1JlcG9ydEJhY2t1cFJlcXVlc3QSDAoEbmFtZRgBIAEoCRIaChJyZXN0b3JhYmxlX3ZlcnNpb24YAiABKAQSFQoNc2F2ZWRfdmVyc2lvbhgDIAEoBBISCgppc19kcnlfcnVuGAQgASgIEhUKDXJlcG9zaXRvcnlfaWQYBSABKAkSEgoKaXNfc3RhbGxlZBgGIAEoCCI3ChNGb3JnZXRCYWNrdXBSZXF1ZXN0EgwKBG5hbWUYASABKAkSEgoKaXNfZHJ5X3J1bhgCIAEoCCLSAQoUQXVkaXRUcmFuc2ZlclJlcXVlc3QSNQoEa2luZBgBIAEoDjInLnR3aW5zdG9yZS52MS5BdWRpdFRyYW5zZmVyUmVxdWVzdC5LaW5kEg8KB3N1YmplY3QYAiABKAkSEgoKaXNfZHJ5X3J1bhgDIAEoCCJeCgRLaW5kEhQKEEtJTkRfVU5TUEVDSUZJRUQQABIPCgtLSU5EX0VYUE9SVBABEg8KC0tJTkRfSU1QT1JUEAISDwoLS0lORF9CQUNLVVAQAxINCglLSU5EX1VORE8QBDJkCg5SZXN0b3JlU2VydmljZRJSCgtQdXRPdXRjb21lcxIgLnR3aW5zdG9yZS52MS5QdXRPdXRjb21lc1JlcXVlc3QaIS50d2luc3RvcmUudjEuUHV0T3V0Y29tZXNSZXNwb25zZWIGcHJvdG8z");
 
 /**
- * A set of keys, each as its XXH64.
+ * While it is unfinished, only its own transactions may write its keys.
  *
- * @generated from message twinstore.v1.KeyHashes
- */
-export type KeyHashes = Message<"twinstore.v1.KeyHashes"> & {
-  /**
-   * @generated from field: repeated fixed64 hashes = 1;
-   */
-  hashes: bigint[];
-};
-
-/**
- * Describes the message twinstore.v1.KeyHashes.
- * Use `create(KeyHashesSchema)` to create a new message.
- */
-export const KeyHashesSchema: GenMessage<KeyHashes> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 0);
-
-/**
  * @generated from message twinstore.v1.Restore
  */
 export type Restore = Message<"twinstore.v1.Restore"> & {
@@ -76,7 +59,7 @@ export type Restore = Message<"twinstore.v1.Restore"> & {
   sourceVersion: bigint;
 
   /**
-   * In BeginRestore: the source's ListRestores, from that version or later.
+   * The source's ListRestores, from that version or later. The cluster does not keep them.
    *
    * @generated from field: repeated twinstore.v1.Restore source_restores = 7;
    */
@@ -111,8 +94,8 @@ export type Restore = Message<"twinstore.v1.Restore"> & {
   sourceCreationMicros?: bigint;
 
   /**
-   * Set if it ran in another cluster, whose backup was restored here. Its versions are that cluster's.
-   * It names this cluster if a rollback discarded the restore.
+   * In a backup's restore marker: the cluster that restores. A listed restore with this field ran in another history,
+   * and is ignored.
    *
    * @generated from field: string cluster_id = 12;
    */
@@ -124,26 +107,6 @@ export type Restore = Message<"twinstore.v1.Restore"> & {
   creationMicros: bigint;
 
   /**
-   * It has not stored all of the source's outcomes, and has written no record.
-   *
-   * @generated from field: bool lacks_outcomes = 14;
-   */
-  lacksOutcomes: boolean;
-
-  /**
-   * With `keeps_existing`: the keys that it wrote, and those whose records differed from the source's and were
-   * kept. Absent if unknown or too many.
-   *
-   * @generated from field: twinstore.v1.KeyHashes written_keys = 15;
-   */
-  writtenKeys?: KeyHashes;
-
-  /**
-   * @generated from field: twinstore.v1.KeyHashes kept_keys = 16;
-   */
-  keptKeys?: KeyHashes;
-
-  /**
    * It stands for restores whose descriptions were dropped. They lie within its keys and versions.
    *
    * @generated from field: bool is_summary = 17;
@@ -151,33 +114,19 @@ export type Restore = Message<"twinstore.v1.Restore"> & {
   isSummary: boolean;
 
   /**
-   * A rollback to a copy forks a cluster's history. These tell the branches apart. Each is a `begin_version`, or 0
-   * for no restore: of the previous restore in this one's cluster, which is set only with `cluster_id`, and of the
-   * latest one that the source listed as its own.
+   * It calls PutOutcomes for the transactions that it affects. BeginRestore requires this; only restores from before
+   * disk format 5 lack it.
    *
-   * @generated from field: optional uint64 previous_begin_version = 18;
+   * @generated from field: bool updates_outcomes = 22;
    */
-  previousBeginVersion?: bigint;
+  updatesOutcomes: boolean;
 
   /**
-   * @generated from field: optional uint64 source_begin_version = 19;
-   */
-  sourceBeginVersion?: bigint;
-
-  /**
-   * Set when `lacks_outcomes` is cleared. A snapshot with at least this version has all of the source's outcomes, and
-   * one with a lower version has none of the restore's records.
+   * The backup has outcomes from before disk format 5.
    *
-   * @generated from field: uint64 outcomes_version = 20;
+   * @generated from field: bool has_old_outcomes = 23;
    */
-  outcomesVersion: bigint;
-
-  /**
-   * Its cluster accepted a loss of data after it began, so its own writes may be lost.
-   *
-   * @generated from field: bool precedes_accepted_loss = 21;
-   */
-  precedesAcceptedLoss: boolean;
+  hasOldOutcomes: boolean;
 };
 
 /**
@@ -185,10 +134,10 @@ export type Restore = Message<"twinstore.v1.Restore"> & {
  * Use `create(RestoreSchema)` to create a new message.
  */
 export const RestoreSchema: GenMessage<Restore> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 1);
+  messageDesc(file_twinstore_v1_restore, 0);
 
 /**
- * Repeated with the same id, it only updates `lacks_outcomes` and `outcomes_version`.
+ * Repeating it changes nothing.
  *
  * @generated from message twinstore.v1.BeginRestoreRequest
  */
@@ -209,7 +158,7 @@ export type BeginRestoreRequest = Message<"twinstore.v1.BeginRestoreRequest"> & 
  * Use `create(BeginRestoreRequestSchema)` to create a new message.
  */
 export const BeginRestoreRequestSchema: GenMessage<BeginRestoreRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 2);
+  messageDesc(file_twinstore_v1_restore, 1);
 
 /**
  * @generated from message twinstore.v1.FinishRestoreRequest
@@ -236,18 +185,6 @@ export type FinishRestoreRequest = Message<"twinstore.v1.FinishRestoreRequest"> 
    * @generated from field: bool is_dry_run = 4;
    */
   isDryRun: boolean;
-
-  /**
-   * As in Restore.
-   *
-   * @generated from field: twinstore.v1.KeyHashes written_keys = 5;
-   */
-  writtenKeys?: KeyHashes;
-
-  /**
-   * @generated from field: twinstore.v1.KeyHashes kept_keys = 6;
-   */
-  keptKeys?: KeyHashes;
 };
 
 /**
@@ -255,7 +192,7 @@ export type FinishRestoreRequest = Message<"twinstore.v1.FinishRestoreRequest"> 
  * Use `create(FinishRestoreRequestSchema)` to create a new message.
  */
 export const FinishRestoreRequestSchema: GenMessage<FinishRestoreRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 3);
+  messageDesc(file_twinstore_v1_restore, 2);
 
 /**
  * @generated from message twinstore.v1.ListRestoresRequest
@@ -268,7 +205,7 @@ export type ListRestoresRequest = Message<"twinstore.v1.ListRestoresRequest"> & 
  * Use `create(ListRestoresRequestSchema)` to create a new message.
  */
 export const ListRestoresRequestSchema: GenMessage<ListRestoresRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 4);
+  messageDesc(file_twinstore_v1_restore, 3);
 
 /**
  * @generated from message twinstore.v1.ListRestoresResponse
@@ -301,7 +238,7 @@ export type ListRestoresResponse = Message<"twinstore.v1.ListRestoresResponse"> 
  * Use `create(ListRestoresResponseSchema)` to create a new message.
  */
 export const ListRestoresResponseSchema: GenMessage<ListRestoresResponse> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 5);
+  messageDesc(file_twinstore_v1_restore, 4);
 
 /**
  * @generated from message twinstore.v1.ListRestoresResponse.Keyspace
@@ -323,7 +260,7 @@ export type ListRestoresResponse_Keyspace = Message<"twinstore.v1.ListRestoresRe
  * Use `create(ListRestoresResponse_KeyspaceSchema)` to create a new message.
  */
 export const ListRestoresResponse_KeyspaceSchema: GenMessage<ListRestoresResponse_Keyspace> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 5, 0);
+  messageDesc(file_twinstore_v1_restore, 4, 0);
 
 /**
  * @generated from message twinstore.v1.PutOutcomesRequest
@@ -335,29 +272,18 @@ export type PutOutcomesRequest = Message<"twinstore.v1.PutOutcomesRequest"> & {
   keyspace: string;
 
   /**
-   * @generated from field: string source_cluster_id = 2;
-   */
-  sourceClusterId: string;
-
-  /**
+   * In ascending order of cell_id.
+   *
    * @generated from field: repeated twinstore.v1.PutOutcomesRequest.Outcome outcomes = 3;
    */
   outcomes: PutOutcomesRequest_Outcome[];
 
   /**
-   * The source's ListRestoresResponse.creation_micros. If absent, a source with this cluster's id is this cluster.
+   * Of an unfinished restore that no later one overlaps.
    *
-   * @generated from field: optional uint64 source_creation_micros = 4;
+   * @generated from field: string restore_id = 6;
    */
-  sourceCreationMicros?: bigint;
-
-  /**
-   * Of the restored backups that the outcomes were compared with. Unless it is 0, a call that would change an outcome
-   * fails with `aborted` if the keyspace has other backups by then.
-   *
-   * @generated from field: fixed64 stored_backups_hash = 5;
-   */
-  storedBackupsHash: bigint;
+  restoreId: string;
 };
 
 /**
@@ -365,20 +291,20 @@ export type PutOutcomesRequest = Message<"twinstore.v1.PutOutcomesRequest"> & {
  * Use `create(PutOutcomesRequestSchema)` to create a new message.
  */
 export const PutOutcomesRequestSchema: GenMessage<PutOutcomesRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 6);
+  messageDesc(file_twinstore_v1_restore, 5);
 
 /**
+ * As in a Scan with `outcome_keyspace`, without the key's U+0001.
+ *
  * @generated from message twinstore.v1.PutOutcomesRequest.Outcome
  */
 export type PutOutcomesRequest_Outcome = Message<"twinstore.v1.PutOutcomesRequest.Outcome"> & {
   /**
-   * @generated from field: string transaction_id = 1;
+   * @generated from field: string cell_id = 1;
    */
-  transactionId: string;
+  cellId: string;
 
   /**
-   * The value from a Scan with `outcome_keyspace`.
-   *
    * @generated from field: bytes value = 2;
    */
   value: Uint8Array;
@@ -389,7 +315,7 @@ export type PutOutcomesRequest_Outcome = Message<"twinstore.v1.PutOutcomesReques
  * Use `create(PutOutcomesRequest_OutcomeSchema)` to create a new message.
  */
 export const PutOutcomesRequest_OutcomeSchema: GenMessage<PutOutcomesRequest_Outcome> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 6, 0);
+  messageDesc(file_twinstore_v1_restore, 5, 0);
 
 /**
  * @generated from message twinstore.v1.PutOutcomesResponse
@@ -402,7 +328,7 @@ export type PutOutcomesResponse = Message<"twinstore.v1.PutOutcomesResponse"> & 
  * Use `create(PutOutcomesResponseSchema)` to create a new message.
  */
 export const PutOutcomesResponseSchema: GenMessage<PutOutcomesResponse> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 7);
+  messageDesc(file_twinstore_v1_restore, 6);
 
 /**
  * @generated from message twinstore.v1.ContinuousBackup
@@ -447,7 +373,7 @@ export type ContinuousBackup = Message<"twinstore.v1.ContinuousBackup"> & {
  * Use `create(ContinuousBackupSchema)` to create a new message.
  */
 export const ContinuousBackupSchema: GenMessage<ContinuousBackup> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 8);
+  messageDesc(file_twinstore_v1_restore, 7);
 
 /**
  * Adds the backup to the status, or updates it.
@@ -496,7 +422,7 @@ export type ReportBackupRequest = Message<"twinstore.v1.ReportBackupRequest"> & 
  * Use `create(ReportBackupRequestSchema)` to create a new message.
  */
 export const ReportBackupRequestSchema: GenMessage<ReportBackupRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 9);
+  messageDesc(file_twinstore_v1_restore, 8);
 
 /**
  * @generated from message twinstore.v1.ForgetBackupRequest
@@ -518,7 +444,7 @@ export type ForgetBackupRequest = Message<"twinstore.v1.ForgetBackupRequest"> & 
  * Use `create(ForgetBackupRequestSchema)` to create a new message.
  */
 export const ForgetBackupRequestSchema: GenMessage<ForgetBackupRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 10);
+  messageDesc(file_twinstore_v1_restore, 9);
 
 /**
  * Adds an audit event. Any token may call it.
@@ -549,7 +475,7 @@ export type AuditTransferRequest = Message<"twinstore.v1.AuditTransferRequest"> 
  * Use `create(AuditTransferRequestSchema)` to create a new message.
  */
 export const AuditTransferRequestSchema: GenMessage<AuditTransferRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 11);
+  messageDesc(file_twinstore_v1_restore, 10);
 
 /**
  * @generated from enum twinstore.v1.AuditTransferRequest.Kind
@@ -585,7 +511,7 @@ export enum AuditTransferRequest_Kind {
  * Describes the enum twinstore.v1.AuditTransferRequest.Kind.
  */
 export const AuditTransferRequest_KindSchema: GenEnum<AuditTransferRequest_Kind> = /*@__PURE__*/
-  enumDesc(file_twinstore_v1_restore, 11, 0);
+  enumDesc(file_twinstore_v1_restore, 10, 0);
 
 /**
  * Needs an admin token.
@@ -594,7 +520,7 @@ export const AuditTransferRequest_KindSchema: GenEnum<AuditTransferRequest_Kind>
  */
 export const RestoreService: GenService<{
   /**
-   * Stores the outcomes of a backup's transactions. It overwrites none, and repeating it changes nothing.
+   * Gives the mutated keys in a restore's range the states that these outcomes have for them. It is idempotent.
    *
    * @generated from rpc twinstore.v1.RestoreService.PutOutcomes
    */
