@@ -1,6 +1,7 @@
 // Rebuilds, returns and drains on disks of a finite size.
 #include <gmock/gmock.h>
 
+#include "common/keys.h"
 #include "tests/sim/scenario_test.h"
 #include "transaction/outcome_location.h"
 
