@@ -90,7 +90,7 @@ TEST_F(TransactionCounterexample, C7LockAndDecisionThatArriveAfterTheReleaseAppl
   const auto vote_count = count_messages(&Message::has_vote);
   for (auto& [receiver, message] : *messages) {
     // As in a volume that stores no outcome, only the record's timestamp shows that it was applied.
-    if (message.lock().volume() == 2) message.mutable_lock()->set_stores_outcome(false);
+    if (message.lock().volume() == 2) message.mutable_lock()->clear_outcome_suffixes();
     get_cluster().get_node(receiver).handle_message(coordinator, message);
     run_for(10ms);
   }
