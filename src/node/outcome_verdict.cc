@@ -8,16 +8,17 @@
 namespace twinstore {
 namespace {
 
-std::string describe_uncertainty(const wire::StoredOutcome& outcome) {
+// Only the sender of the mutations may learn a key, which may be outside the prefixes of another token.
+std::string describe_uncertainty(const wire::StoredOutcome& outcome, bool may_name_key) {
   const WriteSpans spans = decode_spans(outcome);
   const auto span =
       std::ranges::find_if(spans, [](const WriteSpan& other) { return other.state != kInEffect; });
-  // The keys may be outside those that the caller may read, so the message names only a keyspace.
   if (span == spans.end()) return "a restore brought it back after it was aborted";
-  return fmt::format(
-      "a restore has or may have reverted some of its writes, such as one in keyspace {}; finish the restore "
-      "if it was interrupted",
-      quote_text(get_keyspace_name(span->keys.start)));
+  const std::string writes = may_name_key && span->keys.is_single_key()
+                                 ? "its write to " + quote_text(span->keys.start)
+                                 : "writes in keyspace " + quote_text(get_keyspace_name(span->keys.start));
+  if (span->state == kReverted) return fmt::format("a restore has reverted {}, and not all others", writes);
+  return fmt::format("a restore, which may be unfinished, may have reverted {}", writes);
 }
 
 }  // namespace
@@ -25,8 +26,9 @@ std::string describe_uncertainty(const wire::StoredOutcome& outcome) {
 Verdict judge_outcome(const std::string& cell_id, const wire::StoredOutcome& outcome,
                       const wire::StoredOutcome* request) {
   const NameState state = get_name_state(outcome);
+  const bool has_same_mutations = request != nullptr && outcome.mutations_hash() == request->mutations_hash();
   if (state == NameState::kUncertain)
-    return make_uncertain_verdict(cell_id, outcome, describe_uncertainty(outcome));
+    return make_uncertain_verdict(cell_id, outcome, describe_uncertainty(outcome, has_same_mutations));
   if (state == NameState::kAborted) {
     wire::StoredOutcome aborted;
     aborted.mutable_response()->set_outcome(v1::OUTCOME_ABORTED);
@@ -34,8 +36,7 @@ Verdict judge_outcome(const std::string& cell_id, const wire::StoredOutcome& out
   }
   if (request == nullptr) return {state, outcome, cell_id};
   if (allows_attempt(outcome, request->attempt())) return {};
-  if (state == NameState::kCommitted && outcome.mutations_hash() != request->mutations_hash())
-    return make_changed_verdict(cell_id, outcome);
+  if (state == NameState::kCommitted && !has_same_mutations) return make_changed_verdict(cell_id, outcome);
   if (state == NameState::kFailed &&
       (outcome.attempt() != request->attempt() || outcome.request_hash() != request->request_hash()))
     return make_ended_verdict(outcome.attempt());

@@ -1,7 +1,7 @@
 #include "transaction/attempt_records.h"
 
 #include "common/check.h"
-#include "transaction/outcome_location.h"
+#include "transaction/transaction_plan.h"
 
 namespace twinstore {
 namespace {
@@ -59,10 +59,7 @@ void AttemptRecords::check(Task done) {
 
 void AttemptRecords::check_name(const v1::Record& cell) {
   const std::optional<wire::StoredOutcome> outcome = decode_outcome(cell);
-  if (!outcome) return;
-  if (is_old_outcome(*outcome) ? lock_.ignores_old_outcomes()
-                               : allows_attempt(*outcome, lock_.request_attempt()))
-    return;
+  if (!outcome || allows_request(*outcome, lock_)) return;
   TWINSTORE_PROBE("attempt.find_earlier_outcome");
   get_refusal().set_earlier_outcome(outcome->response().outcome());
 }

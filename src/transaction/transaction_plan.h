@@ -26,6 +26,12 @@ struct CommitOptions {
 wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::CommitRequest& request,
                                             const CommitOptions& options, Timestamp age);
 
+// Whether a name that has `outcome` lets the request of `lock` run.
+inline bool allows_request(const wire::StoredOutcome& outcome, const wire::Lock& lock) {
+  return is_old_outcome(outcome) ? lock.ignores_old_outcomes()
+                                 : allows_attempt(outcome, lock.request_attempt());
+}
+
 // `target` is a Commit or a CommitRecord.Part, which omit a lone empty suffix.
 void copy_outcome_suffixes(const wire::Lock& lock, auto& target) {
   if (lock.outcome_suffixes_size() != 1 || !lock.outcome_suffixes(0).empty())
