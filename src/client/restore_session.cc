@@ -32,6 +32,18 @@ bool has_lagging_node(const v1::GetStatusResponse& status, const KeyRange& range
   });
 }
 
+// Returns the next cell, unless that is after `limit`. An outcome from disk format 2 may be in two volumes of
+// a keyspace, and the later one counts.
+Result<std::optional<v1::Record>> read_cell(StoredRecordReader& reader, const v1::Record* limit) {
+  for (std::optional<v1::Record> cell;; reader.skip_record()) {
+    const Result<const v1::Record*> next = reader.peek_record();
+    if (!next) return tl::unexpected(next.error());
+    const v1::Record* last = cell ? &*cell : limit;
+    if (*next == nullptr || (last != nullptr && (*next)->key() > last->key())) return cell;
+    if (!cell || (*next)->version() > cell->version()) cell = **next;
+  }
+}
+
 // Sends outcomes in batches, several at a time.
 class OutcomeSender {
  public:
@@ -145,25 +157,23 @@ Result<> RestoreSession::restore_outcomes(RestorePhase phase, const std::string&
   empty_batch.set_restore_id(restore_.id());
   OutcomeSender sender(client_, options_, empty_batch);
   StoredRecordReader reader(client_, options_, make_outcome_scan(keyspace));
-  std::string last_key;
-  const auto add_cell = [&](const v1::Record* stored, const v1::Record* restored) -> Result<> {
-    // An outcome from disk format 2 may be in two volumes of a keyspace.
-    const std::string& key = (stored != nullptr ? stored : restored)->key();
-    if (std::exchange(last_key, key) == key) return {};
+  std::string last_restored_key;
+  const auto add_cell = [&](const v1::Record* stored, const v1::Record* restored) {
     return restorer_->plan_cell(phase, stored, restored).and_then([&](auto outcome) {
       return outcome ? sender.add_outcome(std::move(*outcome)) : Result<>();
     });
   };
   // Adds the cluster's cells before `restored`, and then that one. Null stands for the end.
   const auto add_cells_through = [&](const v1::Record* restored) -> Result<> {
-    for (;; reader.skip_record()) {
-      const Result<const v1::Record*> stored = reader.peek_record();
+    // See read_cell().
+    if (restored != nullptr && std::exchange(last_restored_key, restored->key()) == restored->key())
+      return {};
+    while (true) {
+      const Result<std::optional<v1::Record>> stored = read_cell(reader, restored);
       if (!stored) return tl::unexpected(stored.error());
-      if (restored != nullptr && (*stored == nullptr || (*stored)->key() >= restored->key()))
-        return add_cell(*stored != nullptr && (*stored)->key() == restored->key() ? *stored : nullptr,
-                        restored);
-      if (*stored == nullptr) return {};
-      if (Result<> added = add_cell(*stored, nullptr); !added) return added;
+      if (!*stored) return restored == nullptr ? Result<>() : add_cell(nullptr, restored);
+      if (restored != nullptr && (*stored)->key() == restored->key()) return add_cell(&**stored, restored);
+      if (Result<> added = add_cell(&**stored, nullptr); !added) return added;
     }
   };
   return read_outcomes([&](const v1::Record& restored) { return add_cells_through(&restored); })

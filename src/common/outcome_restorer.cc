@@ -1,6 +1,7 @@
 #include "common/outcome_restorer.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "common/keys.h"
@@ -11,80 +12,56 @@ namespace {
 
 constexpr size_t kMaxKeyListBytes = size_t{128} << 20;
 
-using OptionalState = std::optional<WriteState>;
-
-// Cuts the keys at every bound of `left`, `right` and `range`. `combine` gets each piece, whether it is in
-// `range`, and its state on each side that has it. A piece for which it returns no state is left out.
-WriteSpans combine_spans(const WriteSpans& left, const WriteSpans& right, const KeyRange& range,
-                         const auto& combine) {
+// Replaces the state of each piece of `spans` within `range` by the result of `choose_state`. That gets the
+// piece's keys, its state, and its state in `other_spans`, where a missing piece is reverted.
+WriteSpans update_spans(const WriteSpans& spans, const WriteSpans& other_spans, const KeyRange& range,
+                        const auto& choose_state) {
   std::set<std::string_view> bounds{range.start, range.end};
-  for (const WriteSpans* spans : {&left, &right}) {
-    for (const WriteSpan& span : *spans) bounds.insert({span.keys.start, span.keys.end});
+  for (const WriteSpans* list : {&spans, &other_spans}) {
+    for (const WriteSpan& span : *list) bounds.insert({span.keys.start, span.keys.end});
   }
-  WriteSpans combined;
+  WriteSpans updated;
   for (auto start = bounds.begin(), end = std::next(start); end != bounds.end(); start = end++) {
     KeyRange keys{std::string(*start), std::string(*end)};
-    const OptionalState left_state = find_write_state(left, keys);
-    const OptionalState right_state = find_write_state(right, keys);
-    if (!left_state && !right_state) continue;
-    const OptionalState state = combine(keys, range.contains(keys.start), left_state, right_state);
+    std::optional<WriteState> state = find_write_state(spans, keys);
     if (!state) continue;
-    if (!combined.empty() && combined.back().keys.end == keys.start && combined.back().state == *state) {
-      combined.back().keys.end = keys.end;
+    if (range.contains(keys.start))
+      state = choose_state(keys, *state, find_write_state(other_spans, keys).value_or(kReverted));
+    if (!updated.empty() && updated.back().keys.end == keys.start && updated.back().state == *state) {
+      updated.back().keys.end = keys.end;
     } else {
-      combined.push_back({std::move(keys), *state});
+      updated.push_back({std::move(keys), *state});
     }
   }
-  return combined;
+  return updated;
 }
 
-// The spans of one commit after the restore. A side that lacks the commit has no spans.
-WriteSpans restore_spans(const WriteSpans& stored, const WriteSpans& restored, const KeyRange& range,
-                         const StateChooser& choose_state) {
-  const bool is_on_both_sides = !stored.empty() && !restored.empty();
-  return combine_spans(stored, restored, range,
-                       [&](const KeyRange& keys, bool is_in_range, OptionalState before,
-                           OptionalState backup) -> OptionalState {
-                         if (!is_in_range) return stored.empty() ? kReverted : before;
-                         const WriteState state =
-                             choose_state(keys, before.value_or(kReverted), backup.value_or(kReverted));
-                         // Both sides have all keys of the commit, so any other piece came from
-                         // add_uncertain_spans().
-                         if (state == kReverted && is_on_both_sides && !(before && backup))
-                           return std::nullopt;
-                         return state;
-                       });
+// `commit` as a cluster without it has it.
+wire::StoredOutcome revert_commit(wire::StoredOutcome commit) {
+  commit.set_key_spans(
+      encode_spans(update_spans(decode_spans(commit), {}, KeyRange::from_prefix(""),
+                                [](const KeyRange&, WriteState, WriteState) { return kReverted; })));
+  return commit;
 }
 
-WriteSpans add_uncertain_spans(const WriteSpans& spans, const WriteSpans& added) {
-  return combine_spans(spans, added, KeyRange::from_prefix(""),
-                       [](const KeyRange&, bool, OptionalState state, OptionalState added_state) {
-                         return added_state.value_or(kReverted) == kReverted ? state : kUncertain;
-                       });
+auto find_commit(auto& commits, const wire::StoredOutcome& commit) {
+  return std::ranges::find_if(
+      commits, [&](const wire::StoredOutcome& other) { return is_same_commit(other, commit); });
 }
 
-bool has_effect(const WriteSpans& spans) {
-  return std::ranges::any_of(spans, [](const WriteSpan& span) { return span.state != kReverted; });
+// The inverse of list_commits(). `commits` is not empty.
+wire::StoredOutcome combine_commits(std::vector<wire::StoredOutcome> commits) {
+  wire::StoredOutcome outcome = std::move(commits.front());
+  for (wire::StoredOutcome& other : commits | std::views::drop(1))
+    *outcome.add_other_commits() = std::move(other);
+  return outcome;
 }
 
-WriteSpans list_commit_spans(const wire::StoredOutcome* outcome) {
-  return outcome != nullptr && is_committed(*outcome) ? decode_spans(*outcome) : WriteSpans();
-}
-
-// Later restores must update the cells of both.
-void add_cells(wire::StoredOutcome& outcome, const wire::StoredOutcome& other) {
-  const auto add_missing = [](auto& list, const auto& other_list) {
-    for (const std::string& element : other_list) {
-      if (std::ranges::count(list, element) == 0) *list.Add() = element;
-    }
-  };
-  add_missing(*outcome.mutable_names(), other.names());
-  add_missing(*outcome.mutable_copies(), other.copies());
-}
-
-Result<std::optional<wire::StoredOutcome>> parse_cell(const v1::Record* cell) {
-  if (cell == nullptr) return std::nullopt;
-  if (std::optional<wire::StoredOutcome> outcome = parse_outcome(cell->value().data())) return outcome;
+// An absent cell gives an empty outcome.
+Result<wire::StoredOutcome> parse_cell(const v1::Record* cell) {
+  if (cell == nullptr) return wire::StoredOutcome();
+  if (std::optional<wire::StoredOutcome> outcome = parse_outcome(cell->value().data()))
+    return std::move(*outcome);
   return make_error(ErrorCode::kInvalidArgument, "the value of cell {} is not a stored outcome",
                     quote_text(cell->key()));
 }
@@ -101,47 +78,48 @@ WriteSpans trace_old_commit(const wire::StoredOutcome& outcome, const std::vecto
     const bool restores_commit =
         !restore.is_summary() && entry.source == entry.cluster && restore.source_version() >= version;
     if (restore.end_version() == 0 || (restore.end_version() >= version && !restores_commit))
-      spans = add_uncertain_spans(spans, {{entry.range, kUncertain}});
+      spans = update_spans(spans, {}, entry.range,
+                           [](const KeyRange&, WriteState, WriteState) { return kUncertain; });
   }
   return spans;
 }
 
-void add_old_commit_spans(wire::StoredOutcome& outcome, std::vector<RestoreEntry> restores) {
+void add_old_commit_spans(wire::StoredOutcome& outcome, const std::vector<RestoreEntry>& restores) {
   if (!is_committed(outcome) || !outcome.key_spans().empty()) return;
-  std::erase_if(restores, [](const RestoreEntry& entry) { return entry.restore.updates_outcomes(); });
-  outcome.set_key_spans(encode_spans(trace_old_commit(outcome, restores)));
+  std::vector<RestoreEntry> old_restores;
+  std::ranges::remove_copy_if(restores, std::back_inserter(old_restores), &v1::Restore::updates_outcomes,
+                              &RestoreEntry::restore);
+  outcome.set_key_spans(encode_spans(trace_old_commit(outcome, old_restores)));
 }
 
-std::optional<wire::StoredOutcome> merge_outcome(const wire::StoredOutcome* stored,
-                                                 const wire::StoredOutcome* restored, const KeyRange& range,
-                                                 const StateChooser& choose_state) {
-  if (stored == nullptr && restored != nullptr && !is_committed(*restored)) return *restored;
-  const bool is_same = stored != nullptr && restored != nullptr && is_same_commit(*stored, *restored);
-  const WriteSpans stored_spans = list_commit_spans(stored);
-  const WriteSpans restored_spans = list_commit_spans(restored);
-  WriteSpans spans =
-      restore_spans(stored_spans, is_same ? restored_spans : WriteSpans(), range, choose_state);
-  const WriteSpans other_spans =
-      is_same ? WriteSpans() : restore_spans({}, restored_spans, range, choose_state);
+bool restore_commit(std::optional<wire::StoredOutcome>& cell, wire::StoredOutcome commit,
+                    const KeyRange& range) {
+  std::vector<wire::StoredOutcome> commits = cell ? list_commits(*cell) : std::vector<wire::StoredOutcome>();
+  auto stored = find_commit(commits, commit);
+  const bool is_new = stored == commits.end();
+  // Disk format 2 may have the commit in another volume, where the restore has read its other keys.
+  if (is_new) stored = commits.insert(stored, is_old_outcome(commit) ? commit : revert_commit(commit));
+  std::string spans =
+      encode_spans(update_spans(decode_spans(*stored), decode_spans(commit), range,
+                                [](const KeyRange&, WriteState, WriteState state) { return state; }));
+  const bool is_changed = spans != stored->key_spans() || (is_new && is_old_outcome(commit));
+  // A cell that was created with another keyspace's results gets its own.
+  const bool gains_results = stored->response().results().empty() && !commit.response().results().empty();
+  if (!is_changed && (is_new || !gains_results)) return false;
+  stored->set_key_spans(std::move(spans));
+  if (gains_results) *stored->mutable_response() = std::move(*commit.mutable_response());
 
-  wire::StoredOutcome merged;
-  if (restored != nullptr && has_effect(other_spans) && !has_effect(spans)) {
-    merged = *restored;
-    spans = other_spans;
-    if (stored != nullptr && stored->is_aborted()) merged.set_is_aborted(true);
-  } else if (stored != nullptr && is_committed(*stored)) {
-    merged = *stored;
-    // A cell holds one commit. If a second has an effect too, no answer about the name is true.
-    if (restored != nullptr && (is_same || has_effect(other_spans))) add_cells(merged, *restored);
-    spans = add_uncertain_spans(spans, other_spans);
-    // Another keyspace's cell, with other results, may have been the source of this one.
-    if (is_same && !merged.result_keyspaces().empty()) *merged.mutable_response() = restored->response();
-  } else {
-    return std::nullopt;
-  }
-  merged.set_key_spans(encode_spans(spans));
-  if (stored != nullptr && merged.SerializeAsString() == stored->SerializeAsString()) return std::nullopt;
-  return merged;
+  std::ranges::stable_sort(commits, {}, [](const wire::StoredOutcome& other) {
+    return std::pair(is_reverted(other), is_old_outcome(other));
+  });
+  // A reverted commit counts as absent, unless it hides a copy of disk format 2.
+  const auto is_needless = [](const wire::StoredOutcome& other) {
+    return is_reverted(other) && !is_old_outcome(other);
+  };
+  commits.erase(std::remove_if(commits.begin() + 1, commits.end(), is_needless), commits.end());
+  const bool is_aborted = cell && cell->is_aborted();
+  cell.emplace(combine_commits(std::move(commits))).set_is_aborted(is_aborted);
+  return true;
 }
 
 void OutcomeRestorer::KeyList::add_key(std::string_view key) {
@@ -171,20 +149,23 @@ void OutcomeRestorer::record_difference(std::string_view key, bool is_kept) {
   (is_kept ? kept_keys_ : written_keys_).add_key(key);
 }
 
-std::optional<wire::StoredOutcome> OutcomeRestorer::import_outcome(wire::StoredOutcome outcome) const {
-  if (!is_committed(outcome)) return outcome;
-  v1::CommitResponse& response = *outcome.mutable_response();
-  const bool is_from_source = response.origin_cluster_id().empty();
-  // A snapshot may have the outcomes of commits that were in progress when it was closed.
-  if (is_from_source && response.version() > restore_.source_version()) return std::nullopt;
-  if (outcome.key_spans().empty()) add_old_commit_spans(outcome, source_restores_);
-  ClusterIdentity origin =
-      is_from_source ? source_
-                     : ClusterIdentity{response.origin_cluster_id(), outcome.origin_creation_micros()};
-  if (origin == cluster_) origin = {};
-  response.set_origin_cluster_id(origin.id);
-  outcome.set_origin_creation_micros(origin.creation_micros);
-  return outcome;
+std::vector<wire::StoredOutcome> OutcomeRestorer::import_commits(const wire::StoredOutcome& outcome) const {
+  std::vector<wire::StoredOutcome> commits;
+  for (wire::StoredOutcome& commit : list_commits(outcome)) {
+    v1::CommitResponse& response = *commit.mutable_response();
+    const bool is_from_source = response.origin_cluster_id().empty();
+    // A snapshot may have the outcomes of commits that were in progress when it was closed.
+    if (is_from_source && response.version() > restore_.source_version()) continue;
+    add_old_commit_spans(commit, source_restores_);
+    ClusterIdentity origin =
+        is_from_source ? source_
+                       : ClusterIdentity{response.origin_cluster_id(), commit.origin_creation_micros()};
+    if (origin == cluster_) origin = {};
+    response.set_origin_cluster_id(origin.id);
+    commit.set_origin_creation_micros(origin.creation_micros);
+    commits.push_back(std::move(commit));
+  }
+  return commits;
 }
 
 WriteState OutcomeRestorer::choose_final_state(const KeyRange& keys, WriteState stored,
@@ -199,31 +180,52 @@ WriteState OutcomeRestorer::choose_final_state(const KeyRange& keys, WriteState 
   return may_differ ? kUncertain : if_equal;
 }
 
-Result<std::optional<v1::PutOutcomesRequest::Outcome>> OutcomeRestorer::plan_cell(
-    RestorePhase phase, const v1::Record* stored, const v1::Record* restored) const {
-  const std::string cell_id = (stored != nullptr ? stored : restored)->key().substr(kFirstOutcomeKey.size());
-  if (cell_id == kUndoFenceId || is_restore_transaction(restore_, cell_id)) return std::nullopt;
-  Result<std::optional<wire::StoredOutcome>> current = parse_cell(stored);
-  Result<std::optional<wire::StoredOutcome>> backup = parse_cell(restored);
-  if (!current || !backup) return tl::unexpected(current ? backup.error() : current.error());
-  if (*current && (*current)->key_spans().empty()) add_old_commit_spans(**current, cluster_restores_);
-  if (*backup) *backup = import_outcome(std::move(**backup));
-
-  // Such a backup has the cluster's own earlier commits, unless a restore had reverted them.
-  const bool is_presumed = !has_outcomes_ && source_ == cluster_ && *current &&
-                           (*current)->response().origin_cluster_id().empty() &&
-                           (*current)->response().version() <= restore_.source_version();
+bool OutcomeRestorer::plan_commit(RestorePhase phase, wire::StoredOutcome& commit,
+                                  const WriteSpans& restored) const {
+  // A backup without outcomes has the cluster's own earlier commits, unless a restore had reverted them.
+  const bool is_presumed = !has_outcomes_ && source_ == cluster_ &&
+                           commit.response().origin_cluster_id().empty() &&
+                           commit.response().version() <= restore_.source_version();
+  bool is_needed = false;
   const auto choose_state = [&](const KeyRange& keys, WriteState before, WriteState in_backup) {
     const WriteState state =
         choose_final_state(keys, before, is_presumed ? std::min(before, kUncertain) : in_backup);
+    // An interrupted restore may have marked only some of the commit's cells.
+    is_needed = is_needed || state != before || state == kUncertain;
     return phase == RestorePhase::kMark && state != before ? kUncertain : state;
   };
-  const std::optional<wire::StoredOutcome> merged =
-      merge_outcome(*current ? &**current : nullptr, *backup ? &**backup : nullptr, range_, choose_state);
-  if (!merged) return std::nullopt;
+  commit.set_key_spans(encode_spans(update_spans(decode_spans(commit), restored, range_, choose_state)));
+  return is_needed;
+}
+
+Result<std::optional<v1::PutOutcomesRequest::Outcome>> OutcomeRestorer::plan_cell(
+    RestorePhase phase, const v1::Record* stored, const v1::Record* restored) const {
   v1::PutOutcomesRequest::Outcome entry;
-  entry.set_cell_id(cell_id);
-  entry.set_value(merged->SerializeAsString());
+  entry.set_cell_id((stored != nullptr ? stored : restored)->key().substr(kFirstOutcomeKey.size()));
+  if (entry.cell_id() == kUndoFenceId || is_restore_transaction(restore_, entry.cell_id()))
+    return std::nullopt;
+  const Result<wire::StoredOutcome> current = parse_cell(stored);
+  const Result<wire::StoredOutcome> backup = parse_cell(restored);
+  if (!current || !backup) return tl::unexpected(current ? backup.error() : current.error());
+  if (stored == nullptr && !is_committed(*backup)) {
+    entry.set_value(restored->value().data());
+    return entry;
+  }
+  std::vector<wire::StoredOutcome> commits = list_commits(*current);
+  for (wire::StoredOutcome& commit : commits) add_old_commit_spans(commit, cluster_restores_);
+  const std::vector<wire::StoredOutcome> imported = import_commits(*backup);
+  for (const wire::StoredOutcome& commit : imported) {
+    if (find_commit(commits, commit) == commits.end()) commits.push_back(revert_commit(commit));
+  }
+  std::vector<wire::StoredOutcome> planned;
+  for (wire::StoredOutcome& commit : commits) {
+    const auto copy = find_commit(imported, commit);
+    if (!plan_commit(phase, commit, copy == imported.end() ? WriteSpans() : decode_spans(*copy))) continue;
+    if (copy != imported.end()) *commit.mutable_response() = copy->response();
+    planned.push_back(std::move(commit));
+  }
+  if (planned.empty()) return std::nullopt;
+  entry.set_value(combine_commits(std::move(planned)).SerializeAsString());
   return entry;
 }
 

@@ -4,8 +4,6 @@
 // commit. The keys whose state will change are uncertain while the restore writes records, so an interrupted
 // restore, and a backup that is made during one, promise nothing about them.
 
-#include <functional>
-
 #include "common/restore_history.h"
 #include "common/stored_outcome.h"
 
@@ -16,16 +14,12 @@ namespace twinstore {
 WriteSpans trace_old_commit(const wire::StoredOutcome& outcome, const std::vector<RestoreEntry>& restores);
 // Stores those spans in an old commit that has none. A restore that updates outcomes would have stored some
 // if it had affected the commit, and so does not count.
-void add_old_commit_spans(wire::StoredOutcome& outcome, std::vector<RestoreEntry> restores);
+void add_old_commit_spans(wire::StoredOutcome& outcome, const std::vector<RestoreEntry>& restores);
 
-// Returns the new state of one commit's writes to `keys`.
-using StateChooser = std::function<WriteState(const KeyRange& keys, WriteState stored, WriteState restored)>;
-
-// The new value of a cell that has `stored`, when `restored` replaces its keys in `range`. Either may be
-// null. Empty if the cell stays as it is.
-std::optional<wire::StoredOutcome> merge_outcome(const wire::StoredOutcome* stored,
-                                                 const wire::StoredOutcome* restored, const KeyRange& range,
-                                                 const StateChooser& choose_state);
+// Gives the keys in `range` of one commit in `cell` the states that they have in `commit`. If the cell lacks
+// the commit, its other keys are reverted. Returns whether the cell changed.
+bool restore_commit(std::optional<wire::StoredOutcome>& cell, wire::StoredOutcome commit,
+                    const KeyRange& range);
 
 enum class RestorePhase : uint8_t {
   // Before the first record is written.
@@ -63,8 +57,11 @@ class OutcomeRestorer {
     size_t bytes_ = 0;
   };
 
-  // Converts an outcome of the backup for the cluster. Empty if its commit is after the backup's records.
-  [[nodiscard]] std::optional<wire::StoredOutcome> import_outcome(wire::StoredOutcome outcome) const;
+  // The commits in a cell of the backup, converted for the cluster.
+  [[nodiscard]] std::vector<wire::StoredOutcome> import_commits(const wire::StoredOutcome& outcome) const;
+  // `commit` has the cluster's spans. Gives it those for `phase`, and returns whether PutOutcomes must get
+  // it.
+  bool plan_commit(RestorePhase phase, wire::StoredOutcome& commit, const WriteSpans& restored) const;
   [[nodiscard]] WriteState choose_final_state(const KeyRange& keys, WriteState stored,
                                               WriteState restored) const;
 

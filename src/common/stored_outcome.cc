@@ -38,6 +38,21 @@ WriteSpans convert_spans(const wire::KeySpanList& list) {
   return spans;
 }
 
+bool has_valid_spans(const wire::StoredOutcome& outcome) {
+  wire::KeySpanList list;
+  if (!list.ParseFromString(outcome.key_spans())) return false;
+  std::string end_key;
+  for (const auto& [keys, state] : convert_spans(list)) {
+    if (keys.is_empty() || keys.start < end_key || !wire::KeySpan::State_IsValid(state)) return false;
+    end_key = keys.end;
+  }
+  return true;
+}
+
+WriteState get_commit_state(const wire::StoredOutcome& commit) {
+  return find_write_state(decode_spans(commit), KeyRange::from_prefix("")).value_or(kUncertain);
+}
+
 }  // namespace
 
 bool is_keyspace_name(std::string_view name) { return name.size() > 1 && name.find('/') == name.size() - 1; }
@@ -137,13 +152,9 @@ std::optional<WriteState> find_write_state(const WriteSpans& spans, const KeyRan
 
 std::optional<wire::StoredOutcome> parse_outcome(const std::string& value) {
   wire::StoredOutcome outcome;
-  wire::KeySpanList list;
-  if (!outcome.ParseFromString(value) || !list.ParseFromString(outcome.key_spans())) return std::nullopt;
-  std::string end_key;
-  for (const auto& [keys, state] : convert_spans(list)) {
-    if (keys.is_empty() || keys.start < end_key || !wire::KeySpan::State_IsValid(state)) return std::nullopt;
-    end_key = keys.end;
-  }
+  if (!outcome.ParseFromString(value) || !has_valid_spans(outcome) ||
+      !std::ranges::all_of(outcome.other_commits(), has_valid_spans))
+    return std::nullopt;
   return outcome;
 }
 
@@ -156,12 +167,24 @@ bool is_same_commit(const wire::StoredOutcome& left, const wire::StoredOutcome& 
   return is_committed(left) && is_committed(right) && get_identity(left) == get_identity(right);
 }
 
+std::vector<wire::StoredOutcome> list_commits(wire::StoredOutcome outcome) {
+  if (!is_committed(outcome)) return {};
+  std::vector<wire::StoredOutcome> commits(outcome.other_commits().begin(), outcome.other_commits().end());
+  outcome.clear_other_commits();
+  outcome.clear_is_aborted();
+  commits.insert(commits.begin(), std::move(outcome));
+  return commits;
+}
+
+bool is_reverted(const wire::StoredOutcome& commit) { return get_commit_state(commit) == kReverted; }
+
 NameState get_name_state(const wire::StoredOutcome& outcome) {
   if (!is_committed(outcome)) return outcome.is_aborted() ? NameState::kAborted : NameState::kFailed;
-  const WriteState state =
-      find_write_state(decode_spans(outcome), KeyRange::from_prefix("")).value_or(kUncertain);
+  const WriteState state = get_commit_state(outcome);
   if (state == kReverted) return outcome.is_aborted() ? NameState::kAborted : NameState::kFree;
-  return state == kInEffect && !outcome.is_aborted() ? NameState::kCommitted : NameState::kUncertain;
+  const bool is_only_result =
+      !outcome.is_aborted() && std::ranges::all_of(outcome.other_commits(), is_reverted);
+  return state == kInEffect && is_only_result ? NameState::kCommitted : NameState::kUncertain;
 }
 
 bool allows_attempt(const wire::StoredOutcome& outcome, uint32_t attempt) {

@@ -70,6 +70,11 @@ inline bool is_old_outcome(const wire::StoredOutcome& outcome) { return outcome.
 // Whether two outcomes that one cluster stores under one transaction id are of the same commit.
 bool is_same_commit(const wire::StoredOutcome& left, const wire::StoredOutcome& right);
 
+// The commits in a cell that has `outcome`, each without other_commits and is_aborted.
+std::vector<wire::StoredOutcome> list_commits(wire::StoredOutcome outcome);
+// Whether all writes of `commit` are reverted.
+bool is_reverted(const wire::StoredOutcome& commit);
+
 // In ascending order of precedence among the names of one request.
 enum class NameState : uint8_t { kFree, kFailed, kAborted, kCommitted, kUncertain };
 

@@ -135,8 +135,7 @@ class OldOutcomeJudge {
         states.insert(get_write_state(commit, KeyRange::from_key(mutation.key())));
       return states.size() == 1 ? *states.begin() : kUncertain;
     }
-    if (find_write_state(decode_spans(commit.outcome), KeyRange::from_prefix("")) == kReverted)
-      return kReverted;
+    if (is_reverted(commit.outcome)) return kReverted;
     // A lookup asks only about its key. Any other request cannot tell which keys of the keyspace matter.
     const std::string& key = subject_.keys.front();
     const bool is_key_known = subject_.request == nullptr && !is_keyspace_name(key);
@@ -252,30 +251,30 @@ class OldCellReader : public std::enable_shared_from_this<OldCellReader> {
     if (queries_.empty())
       return done_(OldOutcomeJudge(backend_.map, subject_, std::move(found_)).judge_cells());
     backend_.read_outcomes(context_, std::exchange(queries_, {}),
-                           [self = shared_from_this()](Result<std::vector<OutcomeCell>> cells) {
+                           [self = shared_from_this()](const Result<std::vector<OutcomeCell>>& cells) {
                              if (!cells) return self->done_(tl::unexpected(cells.error()));
                              std::vector<OldCell> read = std::exchange(self->pending_, {});
                              for (size_t index = 0; index < read.size(); ++index)
-                               self->add_cell(std::move(read[index]), std::move((*cells)[index]));
+                               self->add_cell(std::move(read[index]), (*cells)[index]);
                              self->read_pending_cells();
                            });
   }
 
-  void add_cell(OldCell old, OutcomeCell cell) {
+  void add_cell(OldCell old, const OutcomeCell& cell) {
     if (!cell.outcome) return;
     // Doubling the number of slots and rounds bounds the round trips.
     add_slots(old.round, 2 * old.slot + 2);
-    if (!is_old_outcome(*cell.outcome)) return;
-    for (size_t round = slot_counts_.size(); old.round > 0 && round <= 2 * old.round; ++round)
-      add_slots(round, 1);
-    const bool is_plain_commit =
-        cell.outcome->format4_condition_mode() != 0 && !cell.outcome->has_format4_helper();
-    if (old.round > 0 && is_plain_commit) return;
     const auto& samples = backend_.map.get_settings().timestamp_samples();
     old.is_format2 = may_have_format2_outcomes(backend_.map) &&
                      (old.is_displaced || samples.empty() || cell.version <= samples[0]);
-    old.outcome = std::move(*cell.outcome);
-    found_.push_back(std::move(old));
+    for (wire::StoredOutcome& outcome :
+         is_committed(*cell.outcome) ? list_commits(*cell.outcome) : std::vector{*cell.outcome}) {
+      if (!is_old_outcome(outcome)) continue;
+      for (size_t round = slot_counts_.size(); old.round > 0 && round <= 2 * old.round; ++round)
+        add_slots(round, 1);
+      const bool is_plain_commit = outcome.format4_condition_mode() != 0 && !outcome.has_format4_helper();
+      if (old.round == 0 || !is_plain_commit) found_.emplace_back(old).outcome = std::move(outcome);
+    }
   }
 
   const OutcomeBackend& backend_;

@@ -13,7 +13,7 @@ std::string describe_uncertainty(const wire::StoredOutcome& outcome, bool may_na
   const WriteSpans spans = decode_spans(outcome);
   const auto span =
       std::ranges::find_if(spans, [](const WriteSpan& other) { return other.state != kInEffect; });
-  if (span == spans.end()) return "a restore brought it back after it was aborted";
+  if (span == spans.end()) return "a restore has also brought another commit or an abort under its name";
   const std::string writes = may_name_key && span->keys.is_single_key()
                                  ? "its write to " + quote_text(span->keys.start)
                                  : "writes in keyspace " + quote_text(get_keyspace_name(span->keys.start));

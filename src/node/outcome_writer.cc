@@ -15,13 +15,18 @@ namespace {
 constexpr size_t kCommitBytes = size_t{1} << 20;
 constexpr size_t kCommitCellCount = kMaxOperationCount / 2;
 
+std::set<std::string> list_keyspaces(const ClusterMap& map) {
+  std::set<std::string> names;
+  for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces()) names.insert(keyspace.name());
+  return names;
+}
+
 class OutcomeWriter : public std::enable_shared_from_this<OutcomeWriter> {
  public:
+  // One commit, failure or abort for one cell.
   struct Entry {
     OutcomeCellId cell;
     wire::StoredOutcome outcome;
-    // Its transactions' cells outside the restore's keyspaces.
-    std::vector<OutcomeCellId> other_cells;
   };
 
   OutcomeWriter(const OutcomeBackend& backend, RequestContext context, const RestoreEntry& restore,
@@ -33,97 +38,68 @@ class OutcomeWriter : public std::enable_shared_from_this<OutcomeWriter> {
         entries_(std::move(entries)),
         done_(std::move(done)) {}
 
-  void start() {
+  void read_cells() {
     std::vector<OutcomeCellId> ids;
-    for (const Entry& entry : entries_) ids.push_back(entry.cell);
-    read_cells(std::move(ids), &OutcomeWriter::read_other_cells);
-  }
-
- private:
-  void read_cells(std::vector<OutcomeCellId> ids, void (OutcomeWriter::*next_step)()) {
+    for (const Entry& entry : entries_) std::ranges::move(list_cells(entry), std::back_inserter(ids));
     backend_.read_cells(context_, ids,
-                        [self = shared_from_this(), ids, next_step](Result<std::vector<OutcomeCell>> cells) {
+                        [self = shared_from_this(), ids](Result<std::vector<OutcomeCell>> cells) {
                           if (!cells) return self->done_(tl::unexpected(cells.error()));
                           const wire::ClusterSettings& settings = self->backend_.map.get_settings();
                           const std::vector<RestoreEntry> restores =
                               decode_restores(settings.restores(), get_cluster_identity(settings));
                           for (size_t index = 0; index < ids.size(); ++index) {
                             OutcomeCell& cell = self->cells_[ids[index]] = std::move((*cells)[index]);
-                            if (cell.outcome && is_old_outcome(*cell.outcome))
-                              add_old_commit_spans(*cell.outcome, restores);
+                            if (cell.outcome) add_old_commit_spans(*cell.outcome, restores);
                           }
-                          std::invoke(next_step, self);
+                          self->write_next_cells();
                         });
   }
 
-  void read_other_cells() {
-    std::vector<OutcomeCellId> ids;
-    for (Entry& entry : entries_) {
-      add_other_cells(entry, entry.outcome);
-      if (const auto& stored = cells_.at(entry.cell).outcome) add_other_cells(entry, *stored);
-      ids.insert(ids.end(), entry.other_cells.begin(), entry.other_cells.end());
+ private:
+  // The cell of `entry`, and those of its commit outside the restore's keyspaces.
+  [[nodiscard]] std::vector<OutcomeCellId> list_cells(const Entry& entry) const {
+    std::vector<OutcomeCellId> ids{entry.cell};
+    if (!is_committed(entry.outcome)) return ids;
+    for (OutcomeCellId& id : list_outcome_cells(get_transaction_id(entry.cell.id), entry.outcome)) {
+      if (!range_.overlaps_keyspace(id.keyspace) && keyspaces_.contains(id.keyspace))
+        ids.push_back(std::move(id));
     }
-    read_cells(std::move(ids), &OutcomeWriter::write_next_cells);
+    return ids;
   }
 
-  void add_other_cells(Entry& entry, const wire::StoredOutcome& outcome) const {
-    if (!is_committed(outcome)) return;
-    for (OutcomeCellId& cell : list_outcome_cells(get_transaction_id(entry.cell.id), outcome)) {
-      if (!range_.overlaps_keyspace(cell.keyspace) && backend_.map.find_keyspace(cell.keyspace) != nullptr &&
-          std::ranges::count(entry.other_cells, cell) == 0)
-        entry.other_cells.push_back(std::move(cell));
-    }
-  }
-
-  // Gives the keys of the range in `id` the states that `restored` has.
-  void merge_cell(const OutcomeCellId& id, const wire::StoredOutcome* restored,
-                  std::set<OutcomeCellId>& writes, size_t& bytes) {
-    OutcomeCell& cell = cells_.at(id);
-    auto merged = merge_outcome(cell.outcome ? &*cell.outcome : nullptr, restored, range_,
-                                [](const KeyRange&, WriteState, WriteState state) { return state; });
-    if (!merged) return;
-    bytes += merged->ByteSizeLong();
-    cell.outcome = std::move(merged);
-    writes.insert(id);
-  }
-
-  void merge_entry(const Entry& entry, std::set<OutcomeCellId>& writes, size_t& bytes) {
-    const std::optional<wire::StoredOutcome> replaced = cells_.at(entry.cell).outcome;
-    merge_cell(entry.cell, &entry.outcome, writes, bytes);
-    const std::vector<OutcomeCellId> restored_cells =
-        list_outcome_cells(get_transaction_id(entry.cell.id), entry.outcome);
-    for (const OutcomeCellId& id : entry.other_cells) {
-      const std::optional<wire::StoredOutcome>& stored = cells_.at(id).outcome;
-      if (std::ranges::count(restored_cells, id) > 0) {
-        wire::StoredOutcome restored = entry.outcome;
-        // The cell keeps the results of its own keyspace.
-        if (stored && is_same_commit(*stored, restored)) *restored.mutable_response() = stored->response();
-        merge_cell(id, &restored, writes, bytes);
-      } else if (stored && replaced && is_same_commit(*stored, *replaced)) {
-        merge_cell(id, nullptr, writes, bytes);
-      }
-    }
+  // Returns whether the cell `id` changed.
+  bool update_cell(const OutcomeCellId& id, const Entry& entry) {
+    std::optional<wire::StoredOutcome>& stored = cells_.at(id).outcome;
+    wire::StoredOutcome outcome = entry.outcome;
+    if (id != entry.cell && !outcome.result_keyspaces().empty()) outcome.mutable_response()->clear_results();
+    if (is_committed(outcome)) return restore_commit(stored, std::move(outcome), range_);
+    if (stored) return false;
+    stored = std::move(outcome);
+    return true;
   }
 
   void write_next_cells() {
+    std::set<OutcomeCellId> changed_ids;
+    for (size_t bytes = 0; !entries_.empty() && bytes < kCommitBytes && changed_ids.size() < kCommitCellCount;
+         entries_.pop_front()) {
+      for (const OutcomeCellId& id : list_cells(entries_.front())) {
+        if (update_cell(id, entries_.front()) && changed_ids.insert(id).second)
+          bytes += cells_.at(id).outcome->ByteSizeLong();
+      }
+    }
+    if (changed_ids.empty()) return done_(v1::PutOutcomesResponse());
     v1::CommitRequest request;
     // The owners check that the restore is still the latest. The conditions make a repetition harmless.
     request.set_transaction_id(transaction_id_);
-    std::set<OutcomeCellId> writes;
-    size_t bytes = 0;
-    for (; !entries_.empty() && bytes < kCommitBytes && writes.size() < kCommitCellCount;
-         entries_.pop_front()) {
-      merge_entry(entries_.front(), writes, bytes);
-    }
-    if (writes.empty()) return done_(v1::PutOutcomesResponse());
-    for (const OutcomeCellId& id : writes)
+    for (const OutcomeCellId& id : changed_ids)
       add_cell_write(id, cells_.at(id).version, *cells_.at(id).outcome, request);
     backend_.commit(context_, request, {},
-                    [self = shared_from_this(), writes](const Result<v1::CommitResponse>& result, bool) {
+                    [self = shared_from_this(), changed_ids](const Result<v1::CommitResponse>& result, bool) {
                       if (!result) return self->done_(tl::unexpected(result.error()));
                       if (result->outcome() != v1::OUTCOME_COMMITTED)
                         return self->done_(tl::unexpected(make_cell_conflict_error()));
-                      for (const OutcomeCellId& id : writes) self->cells_.at(id).version = result->version();
+                      for (const OutcomeCellId& id : changed_ids)
+                        self->cells_.at(id).version = result->version();
                       self->write_next_cells();
                     });
   }
@@ -132,9 +108,11 @@ class OutcomeWriter : public std::enable_shared_from_this<OutcomeWriter> {
   const RequestContext context_;
   const std::string transaction_id_;
   const KeyRange range_;
+  // Those of the map when the call began. A restore into another cluster may lack a keyspace of a commit.
+  const std::set<std::string> keyspaces_ = list_keyspaces(backend_.map);
   std::deque<Entry> entries_;
   const Completion<v1::PutOutcomesResponse> done_;
-  // With the changes so far, since two entries may share another keyspace's cell.
+  // With the changes so far, since several entries may share a cell.
   std::map<OutcomeCellId, OutcomeCell> cells_;
 };
 
@@ -159,11 +137,13 @@ void write_restored_outcomes(const OutcomeBackend& backend, RequestContext conte
   for (const v1::PutOutcomesRequest::Outcome& entry : request.outcomes()) {
     std::optional<wire::StoredOutcome> outcome = parse_outcome(entry.value());
     if (!outcome)
-      return done(make_error(ErrorCode::kInvalidArgument, "outcomes[{}].value is not a stored outcome",
-                             entries.size()));
-    entries.push_back({.cell = {request.keyspace(), entry.cell_id()}, .outcome = std::move(*outcome)});
+      return done(make_error(ErrorCode::kInvalidArgument, "the value of cellId {} is not a stored outcome",
+                             quote_text(entry.cell_id())));
+    for (wire::StoredOutcome& part : is_committed(*outcome) ? list_commits(*outcome) : std::vector{*outcome})
+      entries.push_back({{request.keyspace(), entry.cell_id()}, std::move(part)});
   }
-  std::make_shared<OutcomeWriter>(backend, context, *restore, std::move(entries), std::move(done))->start();
+  std::make_shared<OutcomeWriter>(backend, context, *restore, std::move(entries), std::move(done))
+      ->read_cells();
 }
 
 }  // namespace twinstore

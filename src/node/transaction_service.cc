@@ -243,9 +243,11 @@ class LookupCall : public std::enable_shared_from_this<LookupCall> {
     for (const v1::Record& record : page.records()) {
       const std::string cell_id = record.key().substr(kFirstOutcomeKey.size());
       const std::optional<wire::StoredOutcome> outcome = decode_outcome(record);
+      const auto mutates_key = [&](const wire::StoredOutcome& commit) {
+        return find_write_state(decode_spans(commit), KeyRange::from_key(get_key())).has_value();
+      };
       if (!outcome || is_old_outcome(*outcome) ||
-          (cell_id != own_cell_id &&
-           !find_write_state(decode_spans(*outcome), KeyRange::from_key(get_key()))))
+          (cell_id != own_cell_id && std::ranges::none_of(list_commits(*outcome), mutates_key)))
         continue;
       Verdict verdict = judge_outcome(cell_id, *outcome, nullptr);
       if (verdict.has_commit() && verdict_.has_commit())

@@ -314,11 +314,8 @@ class ResendScenario {
       return;
     }
     // Without a partial commit, only an unfinished restore or two commits under one name justify a refusal.
-    const auto has_id = [&](const auto& entry) {
-      return entry.second.request->transaction_id() == request.transaction_id();
-    };
     EXPECT_TRUE(options_.has_concurrent_restores || !std::ranges::all_of(versions, is_whole) ||
-                std::ranges::count_if(executions_, has_id) > 1)
+                versions.size() > 1)
         << error.message;
   }
 
