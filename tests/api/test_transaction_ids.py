@@ -155,7 +155,7 @@ class TransactionIdTest(LabTestCase):
         key = "north/debit/balance"
 
         def debit_balance(records: list[Record]) -> list[Put]:
-            return [Put(key, int(records[0].value or 0) - 2)]
+            return [Put(key, int(records[-1].value or 0) - 2)]
 
         with self.assertRaises(LookupError):
             narrow.run_transaction([key], refuse_debit, transaction_id="debit")
@@ -165,7 +165,7 @@ class TransactionIdTest(LabTestCase):
                 with self.assert_earlier_commit(version):
                     client.run_transaction([key], build_mutations, transaction_id="debit")
                 with self.assert_earlier_commit(version):
-                    client.run_transaction(["state/fee"], build_mutations, transaction_id="debit", outcome_key=key)
+                    client.run_transaction(["state/a", key], build_mutations, transaction_id="debit", outcome_key=key)
             self.assertTrue(client.run_transaction([key], lambda _: [], transaction_id="debit"))
         self.assertEqual((self.get_value(key), self.get_value("south/debit")), (-2, None))
 
