@@ -336,6 +336,9 @@ class FullSiteTest(MaintenanceTestCase):
 
         self.set_disk_capacity(1024, *nodes)
         self.wait_until_healthy()
+        self.assertIn("unfinished restore", self.run_command("import input.csv", exit_code=3))
+        self.run_command("backup restore backup")
+        self.run_command("delete north/imported/000")
         self.assertIn("1 written, 599 unchanged", self.run_command("import input.csv"))
 
 
