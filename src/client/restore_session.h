@@ -27,6 +27,8 @@ class RestoreSession {
   // Call it in each phase for each keyspace in the range.
   Result<> restore_outcomes(RestorePhase phase, const std::string& keyspace,
                             const OutcomeSource& read_outcomes);
+  // Between the last record and RestorePhase::kCopy.
+  Result<> finish_records(const ImportCounts& counts);
   Result<> finish_restore(const ImportCounts& counts);
 
   // Starts the id of each transaction that writes the restore's records.
@@ -36,6 +38,7 @@ class RestoreSession {
   // Opens a snapshot of the range, and releases it. The response has its version and partition
   // token.
   Result<v1::ScanResponse> probe_snapshot();
+  Result<> announce_restore();
   // Returns once every running node, and every owner in the range's keyspaces, knows the change.
   Result<> change_map(std::string_view method, const google::protobuf::Message& request);
 

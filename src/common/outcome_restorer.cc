@@ -186,12 +186,12 @@ bool OutcomeRestorer::plan_commit(RestorePhase phase, wire::StoredOutcome& commi
   const bool is_presumed = !has_outcomes_ && source_ == cluster_ &&
                            commit.response().origin_cluster_id().empty() &&
                            commit.response().version() <= restore_.source_version();
-  bool is_needed = false;
+  // Only this cell can give its keyspace the results that are split.
+  bool is_needed = !commit.result_keyspaces().empty();
   const auto choose_state = [&](const KeyRange& keys, WriteState before, WriteState in_backup) {
     const WriteState state =
         choose_final_state(keys, before, is_presumed ? std::min(before, kUncertain) : in_backup);
-    // An interrupted restore may have marked only some of the commit's cells.
-    is_needed = is_needed || state != before || state == kUncertain;
+    is_needed = is_needed || state != before;
     return phase == RestorePhase::kMark && state != before ? kUncertain : state;
   };
   commit.set_key_spans(encode_spans(update_spans(decode_spans(commit), restored, range_, choose_state)));

@@ -71,10 +71,7 @@ Result<> check_restore_allows_write(const RestoreList& restores, std::string_vie
         is_restore_transaction(restore, transaction_id))
       return check_sender(restores, restore, key);
   }
-  if (has_generated_restore_id(transaction_id)) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "a later restore has replaced this one, or a rollback has discarded it");
-  }
+  if (has_generated_restore_id(transaction_id)) return make_dropped_restore_error();
   if (key < kFirstRecordKey) return {};
   const auto latest = std::find_if(restores.rbegin(), restores.rend(), [&](const v1::Restore& restore) {
     return is_own_restore(restore) && KeyRange::from_bounds(restore).contains(key);
@@ -83,6 +80,21 @@ Result<> check_restore_allows_write(const RestoreList& restores, std::string_vie
   return make_error(ErrorCode::kFailedPrecondition,
                     "{} is within an unfinished restore; wait for it, or run it again if it was interrupted",
                     quote_text(key));
+}
+
+tl::unexpected<Error> make_dropped_restore_error() {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "a later restore has replaced this one, or a rollback has discarded it");
+}
+
+Result<> check_outcomes_match_records(const RestoreList& restores, const KeyRange& range,
+                                      Timestamp records_version) {
+  const auto has_later_records = [&](const v1::Restore& restore) {
+    return restore.records_version() > records_version &&
+           !KeyRange::from_bounds(restore).intersect(range).is_empty();
+  };
+  if (std::ranges::none_of(restores, has_later_records)) return {};
+  return make_error(ErrorCode::kAborted, "a restore wrote its last records while the snapshots were opened");
 }
 
 }  // namespace twinstore

@@ -43,8 +43,13 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
     return make_error(ErrorCode::kInvalidArgument,
                       "restore.updatesOutcomes is required; upgrade the `twinstore` command");
   wire::ClusterSettings settings = map.get_settings();
-  if (find_own_restore(settings, restore.id()) != nullptr)
-    return AdminChange{.description = "The restore has already begun"};
+  if (v1::Restore* begun = find_own_restore(settings, restore.id())) {
+    begun->set_records_version(std::max(begun->records_version(), restore.records_version()));
+    AdminChange change{.description = fmt::format("Continue the restore of {}", describe_keys(*begun))};
+    *change.update.mutable_settings() = std::move(settings);
+    return change;
+  }
+  if (restore.records_version() != 0) return make_dropped_restore_error();
   note_old_outcomes(restore, settings);
   AdminChange change{.event_code = "RESTORE_STARTED",
                      .description = fmt::format("Restore {} to version {} of {}, {} existing records",
