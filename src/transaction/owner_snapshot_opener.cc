@@ -16,6 +16,7 @@ Timestamp find_min_snapshot_version(const wire::ClusterSettings& settings) {
     if (restore.cluster_id().empty() && !restore.is_summary() &&
         restore.end_version() > restore.begin_version())
       version = std::max(version, restore.end_version());
+    version = std::max(version, restore.records_version());
   }
   return version;
 }
