@@ -155,6 +155,7 @@ std::optional<wire::StoredOutcome> parse_outcome(const std::string& value) {
   if (!outcome.ParseFromString(value) || !has_valid_spans(outcome) ||
       !std::ranges::all_of(outcome.other_commits(), has_valid_spans))
     return std::nullopt;
+  if (outcome.has_outcome_key() && outcome.names().empty()) return std::nullopt;
   return outcome;
 }
 

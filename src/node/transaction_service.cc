@@ -1,6 +1,9 @@
 #include "node/transaction_service.h"
 
+#include <map>
+
 #include "common/keys.h"
+#include "common/text.h"
 #include "node/old_outcomes.h"
 #include "transaction/record_cell.h"
 #include "transaction/split_outcome.h"
@@ -49,8 +52,7 @@ void report_verdict(const OutcomeBackend& backend, RequestContext context, Verdi
 struct NameReading {
   Verdict verdict;
   bool has_old_outcome = false;
-  // Of the first name's cell.
-  Timestamp version = 0;
+  OutcomeCell first_cell;
 };
 
 void read_names(const OutcomeBackend& backend, RequestContext context, const std::string& transaction_id,
@@ -63,7 +65,7 @@ void read_names(const OutcomeBackend& backend, RequestContext context, const std
                      [ids, request = std::move(request),
                       done = std::move(done)](const Result<std::vector<OutcomeCell>>& cells) {
                        if (!cells) return done(tl::unexpected(cells.error()));
-                       NameReading reading{.version = cells->empty() ? 0 : cells->front().version};
+                       NameReading reading{.first_cell = cells->empty() ? OutcomeCell() : cells->front()};
                        for (size_t index = 0; index < ids.size(); ++index) {
                          const std::optional<wire::StoredOutcome>& outcome = (*cells)[index].outcome;
                          if (!outcome) continue;
@@ -174,9 +176,8 @@ class LookupCall : public std::enable_shared_from_this<LookupCall> {
 
   void start() {
     if (++pass_count_ > kMaxPassCount) return done_(tl::unexpected(make_cell_conflict_error()));
-    std::vector<std::string> names{get_key()};
-    if (is_by_mutated_key()) names.front() = std::string(get_keyspace_name(get_key())) + '/';
-    read_names(backend_, context_, request_.transaction_id(), names, std::nullopt,
+    read_names(backend_, context_, request_.transaction_id(),
+               {is_by_mutated_key() ? get_keyspace_key() : get_key()}, std::nullopt,
                bind_step(&LookupCall::add_old_outcomes));
   }
 
@@ -194,9 +195,13 @@ class LookupCall : public std::enable_shared_from_this<LookupCall> {
     return is_by_mutated_key() ? request_.key() : request_.outcome_key();
   }
 
+  [[nodiscard]] std::string get_keyspace_key() const {
+    return std::string(get_keyspace_name(get_key())) + '/';
+  }
+
   void add_old_outcomes(NameReading reading) {
     verdict_ = std::move(reading.verdict);
-    cell_version_ = reading.version;
+    cell_ = std::move(reading.first_cell);
     if (verdict_.has_commit() || !(reading.has_old_outcome || may_have_old_outcomes(backend_.map)))
       return add_verdict({});
     judge_old_outcomes(backend_, context_, request_.transaction_id(), get_key(),
@@ -204,9 +209,14 @@ class LookupCall : public std::enable_shared_from_this<LookupCall> {
   }
 
   void add_verdict(Verdict verdict) {
+    const bool has_old_commit = verdict.has_commit();
     verdict_ = choose_verdict(std::move(verdict_), std::move(verdict));
     if (request_.abort_if_absent() && verdict_.state < NameState::kAborted) return store_abort();
-    if (!is_by_mutated_key() || verdict_.has_commit()) return report_answer();
+    if (!is_by_mutated_key() || has_old_commit) return report_answer();
+    if (cell_.outcome) add_candidate(request_.transaction_id(), *cell_.outcome);
+    // The caller could have sent that commit, so it needs no other volume.
+    if (verdict_.has_commit() && !candidates_.empty() && may_write_prefix(context_, get_keyspace_key()))
+      return report_answer();
     scan_cells(make_outcome_key(request_.transaction_id()) + '\0');
   }
 
@@ -216,7 +226,7 @@ class LookupCall : public std::enable_shared_from_this<LookupCall> {
     outcome.set_is_aborted(true);
     outcome.mutable_response()->set_outcome(v1::OUTCOME_ABORTED);
     v1::CommitRequest write;
-    add_cell_write(make_name_cell(request_.transaction_id(), get_key()), cell_version_, outcome, write);
+    add_cell_write(make_name_cell(request_.transaction_id(), get_key()), cell_.version, outcome, write);
     backend_.commit(context_, write, {},
                     [self = shared_from_this(), aborted = outcome.response()](
                         const Result<v1::CommitResponse>& result, bool) {
@@ -238,25 +248,37 @@ class LookupCall : public std::enable_shared_from_this<LookupCall> {
     backend_.scan(context, scan, bind_step(&LookupCall::add_page));
   }
 
+  void add_candidate(const std::string& cell_id, const wire::StoredOutcome& outcome) {
+    const auto mutates_key = [&](const wire::StoredOutcome& part) {
+      return find_write_state(decode_spans(part), KeyRange::from_key(get_key())).has_value();
+    };
+    if (is_old_outcome(outcome) || (outcome.names(0) != get_key() && !mutates_key(outcome) &&
+                                    std::ranges::none_of(outcome.other_commits(), mutates_key)))
+      return;
+    Verdict verdict = judge_outcome(cell_id, outcome, nullptr);
+    if (verdict.state == NameState::kFree) return;
+    Verdict& candidate = candidates_[outcome.names(0)];
+    candidate = choose_verdict(std::move(candidate), std::move(verdict));
+  }
+
   void add_page(v1::ScanResponse page) {  // NOLINT(performance-unnecessary-value-param): see bind_step()
-    const std::string own_cell_id = make_name_cell(request_.transaction_id(), get_key()).id;
     for (const v1::Record& record : page.records()) {
-      const std::string cell_id = record.key().substr(kFirstOutcomeKey.size());
-      const std::optional<wire::StoredOutcome> outcome = decode_outcome(record);
-      const auto mutates_key = [&](const wire::StoredOutcome& commit) {
-        return find_write_state(decode_spans(commit), KeyRange::from_key(get_key())).has_value();
-      };
-      if (!outcome || is_old_outcome(*outcome) ||
-          (cell_id != own_cell_id && std::ranges::none_of(list_commits(*outcome), mutates_key)))
-        continue;
-      Verdict verdict = judge_outcome(cell_id, *outcome, nullptr);
-      if (verdict.has_commit() && verdict_.has_commit())
-        verdict = make_uncertain_verdict(cell_id, *outcome,
-                                         "so did another transaction with that id and key; pass outcomeKey");
-      if (verdict.has_commit() || cell_id == own_cell_id)
-        verdict_ = choose_verdict(std::move(verdict_), std::move(verdict));
+      if (const auto outcome = decode_outcome(record))
+        add_candidate(record.key().substr(kFirstOutcomeKey.size()), *outcome);
     }
-    if (!page.next_start_key().empty()) return scan_cells(page.next_start_key());
+    page.next_start_key().empty() ? choose_candidate() : scan_cells(page.next_start_key());
+  }
+
+  void choose_candidate() {
+    if (!candidates_.empty()) verdict_ = {};
+    for (auto& [name, candidate] : candidates_)
+      verdict_ = choose_verdict(std::move(verdict_), std::move(candidate));
+    if (candidates_.size() > 1 && verdict_.has_commit()) {
+      return done_(make_error(
+          ErrorCode::kFailedPrecondition,
+          "several transactions have transactionId {} and the key {}, and one has committed; pass outcomeKey",
+          quote_text(request_.transaction_id()), quote_text(get_key())));
+    }
     if (verdict_.state != NameState::kFailed || !verdict_.answer->has_outcome_key()) return report_answer();
     // A later attempt may have mutated other keyspaces, and so have left this failure in place.
     v1::GetTransactionRequest by_name;
@@ -273,8 +295,11 @@ class LookupCall : public std::enable_shared_from_this<LookupCall> {
   const RequestContext context_;
   const v1::GetTransactionRequest request_;
   const Completion<v1::CommitResponse> done_;
+  // The cell of the outcome key, or of the mutated key's keyspace, and the verdict so far.
+  OutcomeCell cell_;
   Verdict verdict_;
-  Timestamp cell_version_ = 0;
+  // By their first name, the transactions that have the mutated key as a mutation or as their outcome key.
+  std::map<std::string, Verdict> candidates_;
   int pass_count_ = 0;
 };
 

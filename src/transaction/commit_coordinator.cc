@@ -30,7 +30,6 @@ Error make_locked_error(VolumeId volume) {
 wire::StoredOutcome make_failed_outcome(const wire::TransactionPlan& plan, const wire::Vote& vote) {
   wire::StoredOutcome outcome = plan.outcome();
   outcome.clear_mutations_hash();
-  outcome.clear_key_spans();
   outcome.clear_copies();
   if (vote.conflicts().empty()) {
     outcome.set_error(vote.error());

@@ -387,7 +387,6 @@ class OutcomeModel {
       response.set_next_attempt(request.attempt() + 1);
       response.add_conflicts()->set_key(failed->key());
       outcome.clear_copies();
-      outcome.clear_key_spans();
     } else {
       response.set_outcome(v1::OUTCOME_COMMITTED);
       response.set_version(version_);

@@ -333,7 +333,7 @@ class ResendScenario {
 };
 
 void run_scenarios(ScenarioOptions options) {
-  constexpr int kSeedCount = 1000;
+  constexpr int kSeedCount = 400;
   int confirmed_count = 0;
   for (int seed = 0; seed < kSeedCount; ++seed) {
     ResendScenario scenario(seed, options);

@@ -1,12 +1,11 @@
 """A cluster that was rolled back to a copy has lost transactions that its backup has."""
 
-import contextlib
 import shutil
 import subprocess
 import unittest
 
 from backup_test_case import BackupTestCase
-from twinstore import Add, Client, ClientConfig, Delete, Put, TwinstoreError
+from twinstore import Add, Client, ClientConfig, Delete, Put
 
 
 class RestoreAfterRollbackTest(BackupTestCase):
@@ -15,6 +14,13 @@ class RestoreAfterRollbackTest(BackupTestCase):
 
     def send_payment(self, name: str) -> None:
         self.assertTrue(self.client.commit([Add(f"north/{name}", 50)], transaction_id=name).is_committed)
+
+    def check_payment_runs_once(self, client: Client, transaction_id: str, key: str, balance: int = 0) -> None:
+        """The payment's write is not in effect, so no resend may confirm it without applying it."""
+        self.assertIsNone(client.get_transaction(transaction_id, key))
+        for _ in range(2):
+            self.assertTrue(client.commit([Add(key, 50)], transaction_id=transaction_id).is_committed)
+            self.assertEqual(client.get([key])[0].value, balance + 50)
 
     def create_copy(self) -> None:
         self.run_lab("down")
@@ -46,8 +52,7 @@ class RestoreAfterRollbackTest(BackupTestCase):
                     self.run_command(f"backup restore {paused}-{running} --config {config_path}")
                 self.assertTrue(other.commit([Add(f"north/{intact_id}", 50)], transaction_id=intact_id).is_committed)
                 self.assertEqual(other.get([f"north/{intact_id}"])[0].value, 50)
-                with self.assertRaisesRegex(TwinstoreError, "may have been lost"):
-                    other.commit([Add(f"north/{discarded_id}", 50)], transaction_id=discarded_id)
+                self.check_payment_runs_once(other, discarded_id, f"north/{discarded_id}")
 
     def test_backup_during_a_restore_without_changes_does_not_confirm_a_discarded_commit(self) -> None:
         self.create_copy()
@@ -65,9 +70,7 @@ class RestoreAfterRollbackTest(BackupTestCase):
         for name in ("unchanged-north", "unchanged-south"):
             self.run_command(f"backup restore {name} --config {third_path}")
         third = self.enterContext(Client(ClientConfig.read_file(third_path), timeout=30))
-        with self.assertRaises(TwinstoreError) as refusal:
-            third.commit([Add("north/unchanged/{after}/discarded", 50)], transaction_id="unchanged/{after}/discarded")
-        self.assertEqual(refusal.exception.code, "failed_precondition")
+        self.check_payment_runs_once(third, "unchanged/{after}/discarded", "north/unchanged/{after}/discarded")
 
     def test_backup_during_another_restore_does_not_refuse_its_resends(self) -> None:
         self.send_payment("imported/payment")
@@ -102,11 +105,10 @@ class RestoreAfterRollbackTest(BackupTestCase):
         for name, expected in (("discarded", 64), ("surviving", 50), ("discarded", 64)):
             self.run_command(f"backup restore {name} --existing replace --config {config_path}")
             self.assertTrue(other.commit([Add("north/sum/m", 50)], transaction_id="sum/m").is_committed)
-            for transaction_id in discarded_ids:
-                refusal = self.assertRaisesRegex(TwinstoreError, "may have been lost")
-                with refusal if name == "surviving" else contextlib.nullcontext():
-                    self.assertTrue(other.commit([Add("north/sum/m", 7)], transaction_id=transaction_id).is_committed)
             self.assertEqual(other.get(["north/sum/m"])[0].value, expected)
+            for transaction_id in discarded_ids:
+                self.assertTrue(other.commit([Add("north/sum/m", 7)], transaction_id=transaction_id).is_committed)
+            self.assertEqual(other.get(["north/sum/m"])[0].value, 64)
 
     def test_resend_is_confirmed_only_if_the_restore_brought_its_write_back(self) -> None:
         self.client.commit([Put("north/in/kept", 100), Put("north/outside", 100)])
@@ -120,13 +122,12 @@ class RestoreAfterRollbackTest(BackupTestCase):
         self.assertEqual(self.client.get(["north/in/kept"])[0].value, 100)
         self.run_command("backup restore monday --existing keep")
         for name in ("in/kept", "outside"):
-            with self.assertRaisesRegex(TwinstoreError, "may have been lost"):
-                self.send_payment(name)
+            self.check_payment_runs_once(self.client, name, f"north/{name}", 100)
         for name in ("in/survived", "in/written"):
             self.send_payment(name)
         self.run_command("backup restore monday --existing replace")
         self.send_payment("in/kept")
-        expected = {"north/in/kept": 150, "north/in/survived": 50, "north/in/written": 50, "north/outside": 100}
+        expected = {"north/in/kept": 150, "north/in/survived": 50, "north/in/written": 50, "north/outside": 150}
         self.assertEqual(self.scan_values("north/"), expected)
 
     def test_second_own_backup_confirms_its_commit(self) -> None:
@@ -143,8 +144,7 @@ class RestoreAfterRollbackTest(BackupTestCase):
             self.send_payment("own/payment")
         self.assertEqual(self.scan_values("north/own/"), {"north/own/payment": 50})
         self.run_command("backup restore own-without --existing replace")
-        with self.assertRaisesRegex(TwinstoreError, "may have been lost"):
-            self.send_payment("own/payment")
+        self.check_payment_runs_once(self.client, "own/payment", "north/own/payment")
 
 
 if __name__ == "__main__":

@@ -94,7 +94,7 @@ class RestoreResendTest(LabTestCase):
         with Client(config, timeout=30) as other_client, self.assertRaisesRegex(TwinstoreError, "already_exists"):
             pay_fee(other_client)
 
-    def test_helper_rerun_with_other_keys_does_not_confirm_a_reverted_commit(self) -> None:
+    def test_helper_rerun_with_other_keys_replaces_a_reverted_commit(self) -> None:
         def put_receipt(number: int) -> None:
             with Client(ClientConfig.read_file(self.config_path), timeout=30) as client:
                 mutations = [Put(f"north/receipt/{number}", "paid")]
@@ -106,9 +106,10 @@ class RestoreResendTest(LabTestCase):
         self.run_command("backup create receipts north/receipt/")
         put_receipt(1)
         self.run_command("backup restore receipts --existing replace")
-        with self.assertRaises(TwinstoreError) as raised:
-            put_receipt(2)
-        self.assertEqual(raised.exception.code, "failed_precondition")
+        put_receipt(2)
+        self.run_command("get north/receipt/1", exit_code=2)
+        with self.assertRaisesRegex(TwinstoreError, "already_exists"):
+            put_receipt(1)
 
     def test_helper_rerun_applies_once_after_one_keyspace_is_restored_into_another_cluster(self) -> None:
         source, target = (
@@ -118,7 +119,7 @@ class RestoreResendTest(LabTestCase):
         fee = [Add("north/customer/ledger", 100)]
 
         def add_fee(records: list[Record]) -> list[Add]:
-            """Rounds 1 to 3 fail, and only the second of them mutates `north`."""
+            """Attempts 1 to 3 fail, and only the second of them mutates `north`."""
             if records[0].value != 3:
                 source.commit([Add("state/customer", 1)])
             return fee if records[0].value in (1, 3) else [Add("south/customer/ledger", 100)]
@@ -130,7 +131,7 @@ class RestoreResendTest(LabTestCase):
             target.run_transaction(["state/customer"], lambda _: fee, transaction_id="customer").version, version
         )
         self.assertEqual(self.get_integer("north/customer/ledger", self.new_cluster), 100)
-        with self.assertRaisesRegex(TwinstoreError, 'failed_precondition.*"customer.4" committed'):
+        with self.assertRaisesRegex(TwinstoreError, f"already_exists.*{version}"):
             target.run_transaction(["state/customer"], mock.Mock(side_effect=ValueError), transaction_id="customer")
 
     def convert_to_format_2(self, directory: Path) -> None:
@@ -219,9 +220,9 @@ class RestoreResendTest(LabTestCase):
         self.add("common-100", 3, "north/local", cluster=self.new_cluster)
         self.create_backup_between_adds("common")
         self.run_command(f"backup restore common {self.new_cluster}")
-        self.check_resends("common", self.new_cluster)
-        self.add("common-100", 3, "north/local", cluster=self.new_cluster)
-        self.assertEqual(self.get_integer("north/local", self.new_cluster), 3)
+        for delta, key in ((100, "north/common/sum"), (3, "north/local")):
+            self.assertIn("another commit", self.add("common-100", delta, key, cluster=self.new_cluster, exit_code=1))
+            self.assertEqual(self.get_integer(key, self.new_cluster), delta)
 
     def test_format_2(self) -> None:
         self.create_backup_between_adds("old")

@@ -45,7 +45,7 @@ class TokenTest(TokenTestCase):
             office = self.create_client(f"{site}-fees", f"--role writer --prefix {site}/fees/ --read-prefix state/")
             mutations = [Add(f"{site}/fees/ledger", 4500)]
             for _ in range(2):
-                office.run_transaction(["state/fee"], lambda _, result=mutations: result, transaction_id="receipt-1")
+                office.run_transaction(["state/fee"], lambda _, result=mutations: result, transaction_id="receipt-1", outcome_key=f"{site}/fees/ledger")
             self.assertEqual(office.get([f"{site}/fees/ledger"])[0].value, 4500)
 
     def test_rerun_with_a_forbidden_mutation_reports_the_earlier_commit(self) -> None:
@@ -64,12 +64,15 @@ class TokenTest(TokenTestCase):
             self.create_client(name, f"--role writer --prefix north/{name}/ --read-prefix state/")
             for name in ("payer", "neighbour")
         )
-        payer.run_transaction(["state/fee"], lambda _: [Add("north/payer/fee", 1)], transaction_id="debit")
+        mutations = [Add("north/payer/fee", 1)]
+        with self.assertRaisesRegex(TwinstoreError, "permission_denied.*outcomeKey"):
+            payer.run_transaction(["state/fee"], lambda _: mutations, transaction_id="debit")
+        payer.run_transaction(["state/fee"], lambda _: mutations, transaction_id="debit", outcome_key="north/payer/fee")
         refuse_debit = mock.Mock(side_effect=ValueError)
         with self.assertRaisesRegex(TwinstoreError, "already_exists"):
-            payer.run_transaction(["state/fee"], refuse_debit, transaction_id="debit")
+            payer.run_transaction(["state/fee"], refuse_debit, transaction_id="debit", outcome_key="north/payer/fee")
         with self.assertRaises(ValueError):
-            other.run_transaction(["state/fee"], refuse_debit, transaction_id="debit")
+            other.run_transaction(["state/fee"], refuse_debit, transaction_id="debit", outcome_key="north/neighbour/fee")
 
     def test_prefixes_limit_every_request(self) -> None:
         self.admin.commit([Put(key, 1) for key in ("north/own/a", "north/own/b", "north/owner", "north/x", "state/y")])
@@ -91,6 +94,10 @@ class TokenTest(TokenTestCase):
             "condition": lambda: office.commit([Put("north/own/a", 2)], {"north/x": 0}),
             "conditions only": lambda: office.commit([], {"north/x": 0}),
             "outcome": lambda: office.get_transaction("id", "north/x"),
+            "outcome key": lambda: office.commit([Put("north/own/a", 2)], transaction_id="id", outcome_key="state/y"),
+            "keyspace name": lambda: office.commit([Put("north/own/a", 2)], transaction_id="id", outcome_key="north/"),
+            "lookup by outcome key": lambda: office.get_transaction("id", outcome_key="north/x"),
+            "abort under a read prefix": lambda: office.abort_transaction("id", "state/y"),
             "shorter prefix": lambda: office.search("north/own"),
             "open range": lambda: office.search(start_key="north/own/"),
             "page token": lambda: scan({"prefix": "north/", "pageToken": page_token}),
@@ -121,6 +128,7 @@ class TokenTest(TokenTestCase):
         with self.assertRaisesRegex(TwinstoreError, "invalid_argument") as raised:
             office.get_transaction("type-error", "south/own/a")
         self.assertNotIn("secret", raised.exception.message)
+        self.assertEqual(self.get_error_code(lambda: office.abort_transaction("id", "south/own/a")), "permission_denied")
 
     def test_token_uses_an_id_only_for_its_own_prefixes(self) -> None:
         offices = [f"north/office{number}/" for number in range(3)]
@@ -132,16 +140,16 @@ class TokenTest(TokenTestCase):
         for client, prefix in zip(clients, offices, strict=True):
             self.assertIsNone(client.get_transaction("shared-id", prefix + "fee"))
             versions.append(
-                client.commit([Add(prefix + "fee", 1), Add("state/ids/sum", 1)], transaction_id="shared-id")
+                client.commit([Add(prefix + "fee", 1), Add("state/ids/sum", 1)], transaction_id="shared-id", outcome_key=prefix + "fee")
             )
         for client, prefix, first in zip(clients, offices, versions, strict=True):
             mutations = [Add(prefix + "fee", 1), Add("state/ids/sum", 1)]
             for sender in (client, self.admin):
-                self.assertEqual(sender.commit(mutations, transaction_id="shared-id"), first)
+                self.assertEqual(sender.commit(mutations, transaction_id="shared-id", outcome_key=prefix + "fee"), first)
                 self.assertEqual(sender.get_transaction("shared-id", prefix + "fee"), first)
                 with self.assertRaisesRegex(TwinstoreError, "already_exists"):
-                    sender.commit([Add(prefix + "other", 1)], transaction_id="shared-id")
-            self.assertEqual(client.get_transaction("shared-id", "state/ids/sum"), first)
+                    sender.commit([Add(prefix + "other", 1)], transaction_id="shared-id", outcome_key=prefix + "fee")
+            self.assertEqual(client.get_transaction("shared-id", outcome_key=prefix + "fee"), first)
         self.assertEqual(self.admin.get(["state/ids/sum"])[0].value, len(offices))
         with self.assertRaisesRegex(TwinstoreError, "failed_precondition"):
             self.admin.get_transaction("shared-id", "state/ids/sum")
@@ -152,7 +160,7 @@ class TokenTest(TokenTestCase):
         keys = ["north/narrow/sum", "north/wide/sum"]
         narrow.run_transaction(keys[:1], lambda _: [Add(keys[0], 1)], transaction_id="widened")
         for client in (wide, self.admin):
-            with self.assertRaisesRegex(TwinstoreError, "failed_precondition"):
+            with self.assertRaisesRegex(TwinstoreError, "already_exists"):
                 client.run_transaction(keys[:1], lambda _: [Add(key, 1) for key in keys], transaction_id="widened")
         self.assertEqual([record.value for record in self.admin.get(keys)], [1, None])
 
@@ -162,7 +170,7 @@ class TokenTest(TokenTestCase):
         for office_version, central_version in ((1, 0), (0, 1), (0, 0)):
             transaction_id = f"lookup-{office_version}-{central_version}"
             first = office.commit(
-                [Put(office_key, 1)], {"north/lookup/absent": office_version}, transaction_id=transaction_id
+                [Put(office_key, 1)], {"north/lookup/absent": office_version}, transaction_id=transaction_id, outcome_key=office_key
             )
             second = self.admin.commit(
                 [Put(central_key, 1), Put("north/renewal", 1)],
@@ -178,9 +186,9 @@ class TokenTest(TokenTestCase):
             self.create_client(name, f"--role writer --prefix north/common/ --prefix north/{name}/")
             for name in ("first", "second")
         )
-        commit = first.commit([Put("north/common/a", 1)], transaction_id="common")
+        commit = first.commit([Put("north/common/a", 1)], transaction_id="common", outcome_key="north/first/a")
         failure = second.commit(
-            [Put("north/common/b", 1), Put("north/second/b", 1)], {"north/common/absent": 1}, transaction_id="common"
+            [Put("north/common/b", 1), Put("north/second/b", 1)], {"north/common/absent": 1}, transaction_id="common", outcome_key="north/second/b"
         )
         self.assertEqual((commit.is_committed, failure.is_committed), (True, False))
         self.assertEqual(self.admin.get_transaction("common", "north/common/a"), commit)

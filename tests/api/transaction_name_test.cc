@@ -116,6 +116,23 @@ TEST_F(TransactionNameTest, LookupByKeyDoesNotChooseBetweenTwoCommits) {
   EXPECT_EQ(describe_reply(cluster_.look_up_key("id", "north/c")), kNotFound);
 }
 
+TEST_F(TransactionNameTest, LookupByKeyDoesNotReportAnotherTransactionOfItsId) {
+  const Token office{"north/a/"};
+  for (const bool has_office_failed : {false, true}) {
+    v1::CommitRequest own = make_named_request("north/a/fee", {"north/a/fee", "north/a/stock"});
+    own.set_transaction_id(has_office_failed ? "failed" : "committed");
+    const v1::CommitRequest central = make_request(own.transaction_id(), {"north/depot", "north/a/stock"});
+    const std::string own_reply = commit(has_office_failed ? make_stale(own) : own, office);
+    const std::string central_reply = commit(has_office_failed ? central : make_stale(central));
+    for (const Token& token : {office, Token()})
+      EXPECT_EQ(describe_reply(cluster_.look_up_key(own.transaction_id(), "north/a/fee", token)), own_reply);
+    EXPECT_EQ(describe_reply(cluster_.look_up_key(own.transaction_id(), "north/depot")), central_reply);
+    EXPECT_EQ(describe_reply(cluster_.look_up_key(own.transaction_id(), "north/a/stock", office)), kRefused);
+    EXPECT_EQ(describe_reply(cluster_.look_up_key(own.transaction_id(), "north/a/stock")),
+              has_office_failed ? kCommitted : kRefused);
+  }
+}
+
 TEST_F(TransactionNameTest, AbortEndsEveryAttemptUnlessOneHasCommitted) {
   ASSERT_EQ(commit(make_stale(make_helper_request("id", {"north/a"}, {"north/a"}))), kFailed);
   EXPECT_EQ(describe_reply(cluster_.look_up_name("id", "north/a", true)), kAborted);

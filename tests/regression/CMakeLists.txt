@@ -3,12 +3,7 @@ set(full_directory_blocks_follower_options blocks inodes)
 
 set(lost_object_changes_undo_scope_options chunk selected-segment first-segment)
 
-set(unrelated_commit_is_refused_options allow-refusal)
-
 file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.py)
-if(NOT DEFINED ENV{TWINSTORE_RELEASED_BIN})
-  list(REMOVE_ITEM scripts moment_in_released_restore_refuses_resends.py)
-endif()
 
 foreach(script ${scripts})
   cmake_path(GET script STEM name)

@@ -3,19 +3,10 @@
 import dataclasses
 from collections.abc import Callable
 
-from lab_fixture import IS_CONTROL, Lab, Reply, run_script, wait_until
+from lab_fixture import IS_CONTROL, Lab, run_script, wait_until
 from twinstore import Add, Client, ClientConfig, TwinstoreError
 
 __all__ = ["IS_CONTROL", "Add", "Client", "ClientConfig", "Lab", "TwinstoreError", "run_script"]
-RETRYABLE_CODES = {"broken", "deadline_exceeded", "resource_exhausted", "unavailable", "unknown"}
-
-
-def send_until_answered(lab: Lab, method: str, request: dict, token: str) -> Reply:
-    def send_attempt() -> Reply | None:
-        reply = lab.send_request("north-01", method, request, token=token)
-        return None if reply.code in RETRYABLE_CODES else reply
-
-    return wait_until(send_attempt, f"a reply to {method} {request}")
 
 
 def create_token(lab: Lab, name: str, options: str) -> str:

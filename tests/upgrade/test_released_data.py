@@ -37,8 +37,8 @@ class ReleasedDataTest(ArchiveTestCase):
                     self.cluster.call_api("RecordService/Commit", request | {"mutations": request["mutations"][::-1]})
         self.check_records()
 
-    def test_changed_request_is_expected_to_apply_under_an_id_of_format_2(self) -> None:
-        """Known issue E7: format 2 stored an outcome only in the volume of the first mutation."""
+    def test_changed_request_applies_nothing(self) -> None:
+        """Format 2 stored an outcome only in the volume of the first mutation, which a changed request may not use."""
         self.start_cluster()
         self.cluster.wait_until_healthy()
         self.check_versions_and_learn_outcomes()
@@ -53,12 +53,7 @@ class ReleasedDataTest(ArchiveTestCase):
                 applied_count += response["outcome"] == "OUTCOME_COMMITTED"
             except CallError as error:
                 self.assertRegex(str(error), "already_exists|unavailable|resource_exhausted|deadline_exceeded|unknown")
-        # Later formats detect every changed request.
-        if self.archive != ReleasedDataTest.archive:
-            self.assertEqual(applied_count, 0)
-            return
-        self.assertGreater(applied_count, 0, "the bug is fixed: require applied_count == 0 for every format")
-        self.skipTest(f"expected failure: {applied_count} changed requests committed under used ids")
+        self.assertEqual(applied_count, 0)
 
     def test_cluster_and_backup_open_whole(self) -> None:
         self.start_cluster()
