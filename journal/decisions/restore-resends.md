@@ -1,5 +1,7 @@
 # Resends after a restore
 
+Replaced by [exactly-once.md](exactly-once.md).
+
 ## Problem
 
 Add 100, back up, add 7, restore, and resend both. A new cluster applied the 100 twice, because backups held no outcomes. The same cluster answered `OUTCOME_COMMITTED` for the 7, because

@@ -1,5 +1,7 @@
 # Where a transaction id is checked
 
+Replaced by [exactly-once.md](exactly-once.md).
+
 ## Problem
 
 The outcome lived in the first mutation's volume. Two requests with one id met only if their first keys shared a volume: the same two adds in
