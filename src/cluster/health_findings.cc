@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/counter_service.h"
+#include "common/restore_history.h"
 
 namespace twinstore {
 namespace {
@@ -377,6 +378,16 @@ std::string get_disk_action(const StatusEvidence& evidence, const wire::DiskInfo
 }
 
 // Also sets the backups of `status`.
+void add_restore_finding(const ClusterMap& map, v1::GetStatusResponse& status) {
+  std::vector<std::string> names;
+  // A prefix may hold personal data, which a monitor token must not see.
+  for (const v1::Restore* restore : list_blocking_restores(map.get_settings().restores()))
+    names.push_back(fmt::format("to version {}", restore->source_version()));
+  add_name_finding(status, "RESTORE_UNFINISHED", v1::HEALTH_DEGRADED,
+                   "Restores whose keys refuse other writes",
+                   "Wait for `twinstore backup restore`, or run it again if it was interrupted.", names);
+}
+
 void add_backup_findings(const ClusterMap& map, const StatusEvidence& evidence,
                          v1::GetStatusResponse& status) {
   constexpr Duration kMaxBackupAge = 5min;
@@ -447,6 +458,7 @@ void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
   add_volume_findings(status);
   add_component_findings(status);
   add_backup_findings(map, evidence, status);
+  add_restore_finding(map, status);
   add_slow_node_finding(map, evidence, status);
   add_identity_findings(map, evidence, status);
   auto disk = status.mutable_disks()->begin();

@@ -60,6 +60,23 @@ std::vector<RestoreEntry> decode_restores(const RestoreList& restores, const Clu
   return entries;
 }
 
+std::vector<const v1::Restore*> list_blocking_restores(const RestoreList& restores) {
+  std::vector<const v1::Restore*> blocking;
+  for (auto restore = restores.begin(); restore != restores.end(); ++restore) {
+    if (!is_running(*restore)) continue;
+    std::vector<KeyRange> later_ranges;
+    for (auto later = restore + 1; later != restores.end(); ++later)
+      later_ranges.push_back(KeyRange::from_bounds(*later));
+    std::ranges::sort(later_ranges, {}, &KeyRange::start);
+    KeyRange uncovered = KeyRange::from_bounds(*restore);
+    for (const KeyRange& range : later_ranges) {
+      if (range.contains(uncovered.start)) uncovered.start = range.end;
+    }
+    if (!uncovered.is_empty()) blocking.push_back(&*restore);
+  }
+  return blocking;
+}
+
 bool may_restore_forbid_write(const RestoreList& restores, std::string_view transaction_id) {
   return transaction_id.starts_with(kRestoreIdPrefix) || std::ranges::any_of(restores, is_running);
 }

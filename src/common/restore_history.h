@@ -33,6 +33,9 @@ struct RestoreEntry {
 // The restores that ran in `cluster`, which lists `restores`.
 std::vector<RestoreEntry> decode_restores(const RestoreList& restores, const ClusterIdentity& cluster);
 
+// The unfinished restores that are the latest of some key.
+std::vector<const v1::Restore*> list_blocking_restores(const RestoreList& restores);
+
 // False only if check_restore_allows_write() succeeds for every key.
 bool may_restore_forbid_write(const RestoreList& restores, std::string_view transaction_id);
 // While a key's latest restore is unfinished, only that restore writes the key, and a restore writes nothing

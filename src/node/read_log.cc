@@ -39,7 +39,8 @@ void add_page(const Entries& entries, const GetKey& get_key, LoggedRead& read) {
 
 LoggedRead describe_read(const google::protobuf::Message& request) {
   LoggedRead read;
-  for (const char* name : {"prefix", "start_key", "end_key", "outcome_keyspace", "transaction_id", "key"}) {
+  for (const char* name :
+       {"prefix", "start_key", "end_key", "outcome_keyspace", "transaction_id", "key", "outcome_key"}) {
     const google::protobuf::FieldDescriptor* field = request.GetDescriptor()->FindFieldByName(name);
     if (field == nullptr) continue;
     std::string value = request.GetReflection()->GetString(request, field);

@@ -56,7 +56,11 @@ TEST_F(RestoredOutcomeTest, InterruptedRestoreBlocksItsRangeAndPromisesNothingAb
   EXPECT_EQ(commit(make_request("new", {"north/z"})), kRefused);
   EXPECT_EQ(commit(make_request("outside", {"south/a"})), kCommitted);
   // Restoring a backup of the present state abandons the restore.
-  cluster_.restore_backup(cluster_.create_backup(), "north/");
+  for (const char* prefix : {"north/a", "north/"}) {
+    EXPECT_EQ(list_blocking_restores(cluster_.get_settings().restores()).size(), 1);
+    cluster_.restore_backup(cluster_.create_backup(), prefix);
+  }
+  EXPECT_TRUE(list_blocking_restores(cluster_.get_settings().restores()).empty());
   EXPECT_EQ(commit(make_request("new", {"north/z"})), kCommitted);
   EXPECT_EQ(commit(payment_), kRefused);
   cluster_.restore_backup(backup, "north/");

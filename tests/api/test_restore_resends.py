@@ -4,6 +4,7 @@ import ctypes
 import json
 import subprocess
 import unittest
+from contextlib import nullcontext
 from pathlib import Path
 from unittest import mock
 
@@ -89,10 +90,9 @@ class RestoreResendTest(LabTestCase):
         for name in ("unpaid", "paid"):
             client.commit([Put(key, 1)])
             self.run_command(f"backup restore {name} --existing replace")
-            pay_fee(client)
+            with self.assertRaisesRegex(TwinstoreError, "already_exists") if name == "paid" else nullcontext():
+                pay_fee(client)
             self.assertEqual(self.get_integer(key), 955)
-        with Client(config, timeout=30) as other_client, self.assertRaisesRegex(TwinstoreError, "already_exists"):
-            pay_fee(other_client)
 
     def test_helper_rerun_with_other_keys_replaces_a_reverted_commit(self) -> None:
         def put_receipt(number: int) -> None:

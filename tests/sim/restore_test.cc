@@ -8,6 +8,19 @@ namespace {
 
 class RestoreTest : public ScenarioTest {
  protected:
+  // An unfinished restore lowers health.
+  void TearDown() override {
+    const RestoreList restores = get_cluster().get_map().get_settings().restores();
+    Client& admin = get_cluster().add_client(kNorth);
+    for (const v1::Restore& restore : restores) {
+      v1::FinishRestoreRequest finish;
+      finish.set_id(restore.id());
+      EXPECT_TRUE(get_scenario().wait_for_call<v1::ChangeResponse>(
+          [&](auto done) { admin.call_admin<v1::ChangeResponse>("FinishRestore", finish, {}, done); }));
+    }
+    ScenarioTest::TearDown();
+  }
+
   // Returns once the owner of kKey knows the restore.
   void begin_restore(const std::string& id) {
     v1::BeginRestoreRequest begin;
@@ -81,6 +94,11 @@ TEST_F(RestoreTest, CommitInTransitDoesNotWriteWithinARestore) {
   EXPECT_EQ(result.error().code, ErrorCode::kFailedPrecondition);
   EXPECT_EQ(read_value().text(), "restored");
   EXPECT_TRUE(put_text("outside", "north/y"));
+  Client& admin = get_cluster().add_client(kNorth);
+  const auto status = get_scenario().wait_for_call<v1::GetStatusResponse>([&](auto done) {
+    admin.call_admin<v1::GetStatusResponse>("GetStatus", v1::GetStatusRequest(), {}, done);
+  });
+  EXPECT_EQ(std::ranges::count(status.value().findings(), "RESTORE_UNFINISHED", &v1::HealthFinding::code), 1);
 }
 
 TEST_F(RestoreTest, BatchInTransitDoesNotCommitAfterALaterRestoreHasBegun) {
