@@ -123,7 +123,7 @@ class TokenTest(TokenTestCase):
         self.get_error_code(lambda: self.admin.commit([Add("south/secret", 1)], transaction_id="type-error"))
         office = self.create_client("outcomes", "--role reader --prefix south/own/")
         conflict, sums = (office.get_transaction(name, "south/own/a") for name in ("conflict", "sums"))
-        assert conflict and sums
+        assert conflict is not None and sums is not None
         self.assertEqual((conflict.is_committed, conflict.conflicts, sums.results), (False, [], {"south/own/n": 1}))
         with self.assertRaisesRegex(TwinstoreError, "invalid_argument") as raised:
             office.get_transaction("type-error", "south/own/a")
