@@ -108,6 +108,7 @@ bool RepairPacer::update_link_yielding(const LiveTraffic& live) {
   const Duration round_trip_time = link_round_trip_time_.get_minimum();
   const std::optional<Duration> ack_delay = link_.sender.take_ack_delay();
   if (round_trip_time == Duration::max()) return false;
+  link_.is_window_full = ack_delay && *ack_delay > round_trip_time + kWindowSlack;
   if (live.has_link_backlog || (ack_delay && *ack_delay > round_trip_time + kFullLinkDelay))
     link_full_until_ = now + kLinkFullPeriod;
   return now < link_full_until_ &&
@@ -161,7 +162,7 @@ void RepairPacer::adjust_path(Path& path, SendRate::Sample sample) {
   sample.is_active = path.is_active;
   sample.sent_bytes = sent_bytes;
   sample.is_limited =
-      has_sample && path.sender.get_queued_bytes() > 0 &&
+      has_sample && !path.is_window_full && path.sender.get_queued_bytes() > 0 &&
       2 * static_cast<double>(sent_bytes + FragmentSender::kMinFragmentBytes) >= allowed_bytes;
   path.rate.add_sample(sample);
 }

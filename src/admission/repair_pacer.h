@@ -53,6 +53,8 @@ class RepairPacer final : public ResyncPacer {
     Duration previous_round_trip_time{};
     uint64_t previous_sent_bytes = 0;
     bool is_active = false;
+    // The window, which grows with the rate, held the data back. A higher rate would only lengthen the queue.
+    bool is_window_full = false;
   };
 
   struct Peer {
