@@ -141,6 +141,7 @@ TEST_F(OldOutcomeTest, OfficesThatSharedAnIdKeepTheirOutcomes) {
     return make_request("close", {fmt::format("north/{}/total", office)});
   };
   std::vector<Timestamp> versions;
+  versions.reserve(20);
   for (int office = 0; office < 20; ++office)
     versions.push_back(commit_before_upgrade(cluster_, make_office_request(office),
                                              {.slot = office, .token = {fmt::format("north/{}/", office)}}));
