@@ -108,7 +108,7 @@ bool RepairPacer::update_link_yielding(const LiveTraffic& live) {
   const Duration round_trip_time = link_round_trip_time_.get_minimum();
   const std::optional<Duration> ack_delay = link_.sender.take_ack_delay();
   if (round_trip_time == Duration::max()) return false;
-  link_.is_window_full = ack_delay && *ack_delay > round_trip_time + kWindowSlack;
+  link_.is_window_full = ack_delay && *ack_delay - kWindowSlack > link_.rate.get_min_round_trip_time();
   if (live.has_link_backlog || (ack_delay && *ack_delay > round_trip_time + kFullLinkDelay))
     link_full_until_ = now + kLinkFullPeriod;
   return now < link_full_until_ &&

@@ -50,6 +50,7 @@ def check_retention() -> bool:
         restore = {
             "id": "a" * 32,
             "prefix": "north/",
+            "updatesOutcomes": True,
             "sourceClusterId": lab.require_reply("north-01", "GetRoutes", {})["clusterId"],
             "sourceVersion": base_versions[1],
             "beginVersion": lab.commit_mutations(make_put("north/ledger", 2))["version"],
