@@ -7,6 +7,7 @@
 #include "backup/base_writer.h"
 #include "backup/retention.h"
 #include "common/keys.h"
+#include "common/restore_history.h"
 #include "common/token.h"
 
 namespace twinstore {
@@ -57,10 +58,12 @@ Result<RepositoryBase> open_snapshots(BlockingClient& client, CallOptions option
       return tl::unexpected(opened.error());
   }
   return client.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options)
-      .map([&](const v1::ListRestoresResponse& list) {
+      .and_then([&](const v1::ListRestoresResponse& list) {
         *manifest.mutable_restores() = list.restores();
         manifest.set_creation_micros(list.creation_micros());
-        return base;
+        return check_outcomes_match_records(list.restores(), KeyRange::from_bounds(range),
+                                            manifest.snapshot_micros())
+            .map([&] { return base; });
       });
 }
 

@@ -1,8 +1,7 @@
 #include "transaction/committed_record.h"
 
-#include <algorithm>
-
 #include "transaction/split_outcome.h"
+#include "transaction/transaction_plan.h"
 
 namespace twinstore {
 
@@ -10,8 +9,7 @@ CommittedRecord::CommittedRecord(std::unique_ptr<const wire::CommitRecord> commi
                                  v1::Durability log_durability)
     : record(std::move(committed)), durability(record->outcome().response().durability()) {
   if (durability == v1::DURABILITY_TWO_SITES) durability = log_durability;
-  const size_t copy_count = std::ranges::count_if(record->parts(), &wire::CommitRecord::Part::stores_outcome);
-  if (auto shared = split_outcome(record->outcome(), copy_count))
+  if (auto shared = split_outcome(record->outcome(), count_outcome_cells(*record)))
     shared_outcome = std::make_unique<const wire::StoredOutcome>(std::move(*shared));
 }
 
@@ -45,6 +43,7 @@ wire::Commit CommittedRecord::make_commit(const ClusterMap& map, VolumeId log,
   commit.set_vote_epoch(part.vote_epoch());
   commit.set_transaction_id(record->transaction_id());
   commit.set_mutations(part.mutations());
+  *commit.mutable_outcome_suffixes() = part.outcome_suffixes();
   if (part.stores_outcome()) commit.set_outcome(serialize_outcome(map, part.volume()));
   return commit;
 }

@@ -39,7 +39,7 @@ void VolumeState::apply_commit(const wire::Commit& commit, CellBuffer& cells) {
   }
   for (const RecordWrite& write : WriteList(commit)) {
     cells.put(std::string(write.key), make_cell(write.version, write.value));
-    if (write.key < kFirstRecordKey) snapshots_.record_outcome(write.key, write.version, write.value);
+    if (write.is_outcome) snapshots_.record_outcome(write.key, write.version, write.value);
   }
   snapshots_.record_commit(commit.mutations(), commit.timestamp());
   if (commit.log() != 0) applied_.add_commit(commit);

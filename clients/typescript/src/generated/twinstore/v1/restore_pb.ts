@@ -12,28 +12,11 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file twinstore/v1/restore.proto.
  */
 export const file_twinstore_v1_restore: GenFile = /*@__PURE__*/
-  fileDesc("Chp0d2luc3RvcmUvdjEvcmVzdG9yZS5wcm90bxIMdHdpbnN0b3JlLnYxIhsKCUtleUhhc2hlcxIOCgZoYXNoZXMYASADKAYitAUKB1Jlc3RvcmUSCgoCaWQYASABKAkSDgoGcHJlZml4GAIgASgJEhEKCXN0YXJ0X2tleRgDIAEoCRIPCgdlbmRfa2V5GAQgASgJEhkKEXNvdXJjZV9jbHVzdGVyX2lkGAUgASgJEhYKDnNvdXJjZV92ZXJzaW9uGAYgASgEEi4KD3NvdXJjZV9yZXN0b3JlcxgHIAMoCzIVLnR3aW5zdG9yZS52MS5SZXN0b3JlEhYKDmtlZXBzX2V4aXN0aW5nGAggASgIEhgKEHJlZnVzZXNfZXhpc3RpbmcYWiABKAgSFQoNYmVnaW5fdmVyc2lvbhgJIAEoBBITCgtlbmRfdmVyc2lvbhgKIAEoBBIjChZzb3VyY2VfY3JlYXRpb25fbWljcm9zGAsgASgESACIAQESEgoKY2x1c3Rlcl9pZBgMIAEoCRIXCg9jcmVhdGlvbl9taWNyb3MYDSABKAQSFgoObGFja3Nfb3V0Y29tZXMYDiABKAgSLQoMd3JpdHRlbl9rZXlzGA8gASgLMhcudHdpbnN0b3JlLnYxLktleUhhc2hlcxIqCglrZXB0X2tleXMYECABKAsyFy50d2luc3RvcmUudjEuS2V5SGFzaGVzEhIKCmlzX3N1bW1hcnkYESABKAgSIwoWcHJldmlvdXNfYmVnaW5fdmVyc2lvbhgSIAEoBEgBiAEBEiEKFHNvdXJjZV9iZWdpbl92ZXJzaW9uGBMgASgESAKIAQESGAoQb3V0Y29tZXNfdmVyc2lvbhgUIAEoBBIeChZwcmVjZWRlc19hY2NlcHRlZF9sb3NzGBUgASgIQhkKF19zb3VyY2VfY3JlYXRpb25fbWljcm9zQhkKF19wcmV2aW91c19iZWdpbl92ZXJzaW9uQhcKFV9zb3VyY2VfYmVnaW5fdmVyc2lvbiJRChNCZWdpblJlc3RvcmVSZXF1ZXN0EiYKB3Jlc3RvcmUYASABKAsyFS50d2luc3RvcmUudjEuUmVzdG9yZRISCgppc19kcnlfcnVuGAIgASgIIsQBChRGaW5pc2hSZXN0b3JlUmVxdWVzdBIKCgJpZBgBIAEoCRITCgtlbmRfdmVyc2lvbhgCIAEoBBIcChRjaGFuZ2VkX3JlY29yZF9jb3VudBgDIAEoBBISCgppc19kcnlfcnVuGAQgASgIEi0KDHdyaXR0ZW5fa2V5cxgFIAEoCzIXLnR3aW5zdG9yZS52MS5LZXlIYXNoZXMSKgoJa2VwdF9rZXlzGAYgASgLMhcudHdpbnN0b3JlLnYxLktleUhhc2hlcyIVChNMaXN0UmVzdG9yZXNSZXF1ZXN0IsgBChRMaXN0UmVzdG9yZXNSZXNwb25zZRInCghyZXN0b3JlcxgBIAMoCzIVLnR3aW5zdG9yZS52MS5SZXN0b3JlEhcKD2NyZWF0aW9uX21pY3JvcxgCIAEoBBI+CglrZXlzcGFjZXMYAyADKAsyKy50d2luc3RvcmUudjEuTGlzdFJlc3RvcmVzUmVzcG9uc2UuS2V5c3BhY2UaLgoIS2V5c3BhY2USDAoEbmFtZRgBIAEoCRIUCgx2b2x1bWVfY291bnQYAiABKA0ijAIKElB1dE91dGNvbWVzUmVxdWVzdBIQCghrZXlzcGFjZRgBIAEoCRIZChFzb3VyY2VfY2x1c3Rlcl9pZBgCIAEoCRI6CghvdXRjb21lcxgDIAMoCzIoLnR3aW5zdG9yZS52MS5QdXRPdXRjb21lc1JlcXVlc3QuT3V0Y29tZRIjChZzb3VyY2VfY3JlYXRpb25fbWljcm9zGAQgASgESACIAQESGwoTc3RvcmVkX2JhY2t1cHNfaGFzaBgFIAEoBhowCgdPdXRjb21lEhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEg0KBXZhbHVlGAIgASgMQhkKF19zb3VyY2VfY3JlYXRpb25fbWljcm9zIhUKE1B1dE91dGNvbWVzUmVzcG9uc2Ui0gEKEENvbnRpbnVvdXNCYWNrdXASDAoEbmFtZRgBIAEoCRIaChJyZXN0b3JhYmxlX3ZlcnNpb24YAiABKAQSFQoNc2F2ZWRfdmVyc2lvbhgDIAEoBBIYCgthZ2Vfc2Vjb25kcxgEIAEoBEgAiAEBEhUKDXJlcG9zaXRvcnlfaWQYBSABKAkSHAoUZGFtYWdlZF9vYmplY3RfY291bnQYVSABKA0SHgoWaXNfbmV3ZXN0X2Jhc2VfZGFtYWdlZBhWIAEoCEIOCgxfYWdlX3NlY29uZHMi0wEKE1JlcG9ydEJhY2t1cFJlcXVlc3QSDAoEbmFtZRgBIAEoCRIaChJyZXN0b3JhYmxlX3ZlcnNpb24YAiABKAQSFQoNc2F2ZWRfdmVyc2lvbhgDIAEoBBISCgppc19kcnlfcnVuGAQgASgIEhUKDXJlcG9zaXRvcnlfaWQYBSABKAkSEgoKaXNfc3RhbGxlZBgGIAEoCBIcChRkYW1hZ2VkX29iamVjdF9jb3VudBhVIAEoDRIeChZpc19uZXdlc3RfYmFzZV9kYW1hZ2VkGFYgASgIIjcKE0ZvcmdldEJhY2t1cFJlcXVlc3QSDAoEbmFtZRgBIAEoCRISCgppc19kcnlfcnVuGAIgASgIItIBChRBdWRpdFRyYW5zZmVyUmVxdWVzdBI1CgRraW5kGAEgASgOMicudHdpbnN0b3JlLnYxLkF1ZGl0VHJhbnNmZXJSZXF1ZXN0LktpbmQSDwoHc3ViamVjdBgCIAEoCRISCgppc19kcnlfcnVuGAMgASgIIl4KBEtpbmQSFAoQS0lORF9VTlNQRUNJRklFRBAAEg8KC0tJTkRfRVhQT1JUEAESDwoLS0lORF9JTVBPUlQQAhIPCgtLSU5EX0JBQ0tVUBADEg0KCUtJTkRfVU5ETxAEMmQKDlJlc3RvcmVTZXJ2aWNlElIKC1B1dE91dGNvbWVzEiAudHdpbnN0b3JlLnYxLlB1dE91dGNvbWVzUmVxdWVzdBohLnR3aW5zdG9yZS52MS5QdXRPdXRjb21lc1Jlc3BvbnNlYgZwcm90bzM");
+  fileDesc("Chp0d2luc3RvcmUvdjEvcmVzdG9yZS5wcm90bxIMdHdpbnN0b3JlLnYxIuQDCgdSZXN0b3JlEgoKAmlkGAEgASgJEg4KBnByZWZpeBgCIAEoCRIRCglzdGFydF9rZXkYAyABKAkSDwoHZW5kX2tleRgEIAEoCRIZChFzb3VyY2VfY2x1c3Rlcl9pZBgFIAEoCRIWCg5zb3VyY2VfdmVyc2lvbhgGIAEoBBIuCg9zb3VyY2VfcmVzdG9yZXMYByADKAsyFS50d2luc3RvcmUudjEuUmVzdG9yZRIWCg5rZWVwc19leGlzdGluZxgIIAEoCBIYChByZWZ1c2VzX2V4aXN0aW5nGFogASgIEhUKDWJlZ2luX3ZlcnNpb24YCSABKAQSEwoLZW5kX3ZlcnNpb24YCiABKAQSIwoWc291cmNlX2NyZWF0aW9uX21pY3JvcxgLIAEoBEgAiAEBEhIKCmNsdXN0ZXJfaWQYDCABKAkSFwoPY3JlYXRpb25fbWljcm9zGA0gASgEEhIKCmlzX3N1bW1hcnkYESABKAgSGAoQdXBkYXRlc19vdXRjb21lcxgWIAEoCBIYChBoYXNfb2xkX291dGNvbWVzGBcgASgIEhcKD3JlY29yZHNfdmVyc2lvbhgYIAEoBEIZChdfc291cmNlX2NyZWF0aW9uX21pY3Jvc0oECA4QEUoECBIQFiJRChNCZWdpblJlc3RvcmVSZXF1ZXN0EiYKB3Jlc3RvcmUYASABKAsyFS50d2luc3RvcmUudjEuUmVzdG9yZRISCgppc19kcnlfcnVuGAIgASgIInUKFEZpbmlzaFJlc3RvcmVSZXF1ZXN0EgoKAmlkGAEgASgJEhMKC2VuZF92ZXJzaW9uGAIgASgEEhwKFGNoYW5nZWRfcmVjb3JkX2NvdW50GAMgASgEEhIKCmlzX2RyeV9ydW4YBCABKAhKBAgFEAZKBAgGEAciFQoTTGlzdFJlc3RvcmVzUmVxdWVzdCLIAQoUTGlzdFJlc3RvcmVzUmVzcG9uc2USJwoIcmVzdG9yZXMYASADKAsyFS50d2luc3RvcmUudjEuUmVzdG9yZRIXCg9jcmVhdGlvbl9taWNyb3MYAiABKAQSPgoJa2V5c3BhY2VzGAMgAygLMisudHdpbnN0b3JlLnYxLkxpc3RSZXN0b3Jlc1Jlc3BvbnNlLktleXNwYWNlGi4KCEtleXNwYWNlEgwKBG5hbWUYASABKAkSFAoMdm9sdW1lX2NvdW50GAIgASgNIrMBChJQdXRPdXRjb21lc1JlcXVlc3QSEAoIa2V5c3BhY2UYASABKAkSOgoIb3V0Y29tZXMYAyADKAsyKC50d2luc3RvcmUudjEuUHV0T3V0Y29tZXNSZXF1ZXN0Lk91dGNvbWUSEgoKcmVzdG9yZV9pZBgGIAEoCRopCgdPdXRjb21lEg8KB2NlbGxfaWQYASABKAkSDQoFdmFsdWUYAiABKAxKBAgCEANKBAgEEAVKBAgFEAYiFQoTUHV0T3V0Y29tZXNSZXNwb25zZSLSAQoQQ29udGludW91c0JhY2t1cBIMCgRuYW1lGAEgASgJEhoKEnJlc3RvcmFibGVfdmVyc2lvbhgCIAEoBBIVCg1zYXZlZF92ZXJzaW9uGAMgASgEEhgKC2FnZV9zZWNvbmRzGAQgASgESACIAQESFQoNcmVwb3NpdG9yeV9pZBgFIAEoCRIcChRkYW1hZ2VkX29iamVjdF9jb3VudBhVIAEoDRIeChZpc19uZXdlc3RfYmFzZV9kYW1hZ2VkGFYgASgIQg4KDF9hZ2Vfc2Vjb25kcyLTAQoTUmVwb3J0QmFja3VwUmVxdWVzdBIMCgRuYW1lGAEgASgJEhoKEnJlc3RvcmFibGVfdmVyc2lvbhgCIAEoBBIVCg1zYXZlZF92ZXJzaW9uGAMgASgEEhIKCmlzX2RyeV9ydW4YBCABKAgSFQoNcmVwb3NpdG9yeV9pZBgFIAEoCRISCgppc19zdGFsbGVkGAYgASgIEhwKFGRhbWFnZWRfb2JqZWN0X2NvdW50GFUgASgNEh4KFmlzX25ld2VzdF9iYXNlX2RhbWFnZWQYViABKAgiNwoTRm9yZ2V0QmFja3VwUmVxdWVzdBIMCgRuYW1lGAEgASgJEhIKCmlzX2RyeV9ydW4YAiABKAgi0gEKFEF1ZGl0VHJhbnNmZXJSZXF1ZXN0EjUKBGtpbmQYASABKA4yJy50d2luc3RvcmUudjEuQXVkaXRUcmFuc2ZlclJlcXVlc3QuS2luZBIPCgdzdWJqZWN0GAIgASgJEhIKCmlzX2RyeV9ydW4YAyABKAgiXgoES2luZBIUChBLSU5EX1VOU1BFQ0lGSUVEEAASDwoLS0lORF9FWFBPUlQQARIPCgtLSU5EX0lNUE9SVBACEg8KC0tJTkRfQkFDS1VQEAMSDQoJS0lORF9VTkRPEAQyZAoOUmVzdG9yZVNlcnZpY2USUgoLUHV0T3V0Y29tZXMSIC50d2luc3RvcmUudjEuUHV0T3V0Y29tZXNSZXF1ZXN0GiEudHdpbnN0b3JlLnYxLlB1dE91dGNvbWVzUmVzcG9uc2ViBnByb3RvMw");
 
 /**
- * A set of keys, each as its XXH64.
+ * While it is unfinished, only its own transactions may write its keys.
  *
- * @generated from message twinstore.v1.KeyHashes
- */
-export type KeyHashes = Message<"twinstore.v1.KeyHashes"> & {
-  /**
-   * @generated from field: repeated fixed64 hashes = 1;
-   */
-  hashes: bigint[];
-};
-
-/**
- * Describes the message twinstore.v1.KeyHashes.
- * Use `create(KeyHashesSchema)` to create a new message.
- */
-export const KeyHashesSchema: GenMessage<KeyHashes> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 0);
-
-/**
  * @generated from message twinstore.v1.Restore
  */
 export type Restore = Message<"twinstore.v1.Restore"> & {
@@ -76,7 +59,7 @@ export type Restore = Message<"twinstore.v1.Restore"> & {
   sourceVersion: bigint;
 
   /**
-   * In BeginRestore: the source's ListRestores, from that version or later.
+   * The source's ListRestores, from that version or later. The cluster does not keep them.
    *
    * @generated from field: repeated twinstore.v1.Restore source_restores = 7;
    */
@@ -118,8 +101,8 @@ export type Restore = Message<"twinstore.v1.Restore"> & {
   sourceCreationMicros?: bigint;
 
   /**
-   * Set if it ran in another cluster, whose backup was restored here. Its versions are that cluster's.
-   * It names this cluster if a rollback discarded the restore.
+   * In a backup's restore marker: the cluster that restores. A listed restore with this field ran in another history,
+   * and is ignored.
    *
    * @generated from field: string cluster_id = 12;
    */
@@ -131,26 +114,6 @@ export type Restore = Message<"twinstore.v1.Restore"> & {
   creationMicros: bigint;
 
   /**
-   * It has not stored all of the source's outcomes, and has written no record.
-   *
-   * @generated from field: bool lacks_outcomes = 14;
-   */
-  lacksOutcomes: boolean;
-
-  /**
-   * With `keeps_existing`: the keys that it wrote, and those whose records differed from the source's and were
-   * kept. Absent if unknown or too many.
-   *
-   * @generated from field: twinstore.v1.KeyHashes written_keys = 15;
-   */
-  writtenKeys?: KeyHashes;
-
-  /**
-   * @generated from field: twinstore.v1.KeyHashes kept_keys = 16;
-   */
-  keptKeys?: KeyHashes;
-
-  /**
    * It stands for restores whose descriptions were dropped. They lie within its keys and versions.
    *
    * @generated from field: bool is_summary = 17;
@@ -158,33 +121,26 @@ export type Restore = Message<"twinstore.v1.Restore"> & {
   isSummary: boolean;
 
   /**
-   * A rollback to a copy forks a cluster's history. These tell the branches apart. Each is a `begin_version`, or 0
-   * for no restore: of the previous restore in this one's cluster, which is set only with `cluster_id`, and of the
-   * latest one that the source listed as its own.
+   * It calls PutOutcomes for the transactions that it affects. BeginRestore requires this; only restores from before
+   * disk format 5 lack it.
    *
-   * @generated from field: optional uint64 previous_begin_version = 18;
+   * @generated from field: bool updates_outcomes = 22;
    */
-  previousBeginVersion?: bigint;
+  updatesOutcomes: boolean;
 
   /**
-   * @generated from field: optional uint64 source_begin_version = 19;
+   * The backup has outcomes from before disk format 5.
+   *
+   * @generated from field: bool has_old_outcomes = 23;
    */
-  sourceBeginVersion?: bigint;
+  hasOldOutcomes: boolean;
 
   /**
-   * Set when `lacks_outcomes` is cleared. A snapshot with at least this version has all of the source's outcomes, and
-   * one with a lower version has none of the restore's records.
+   * At least the version of its last record; 0 until it has written all. Only then does it make outcomes certain.
    *
-   * @generated from field: uint64 outcomes_version = 20;
+   * @generated from field: uint64 records_version = 24;
    */
-  outcomesVersion: bigint;
-
-  /**
-   * Its cluster accepted a loss of data after it began, so its own writes may be lost.
-   *
-   * @generated from field: bool precedes_accepted_loss = 21;
-   */
-  precedesAcceptedLoss: boolean;
+  recordsVersion: bigint;
 };
 
 /**
@@ -192,10 +148,10 @@ export type Restore = Message<"twinstore.v1.Restore"> & {
  * Use `create(RestoreSchema)` to create a new message.
  */
 export const RestoreSchema: GenMessage<Restore> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 1);
+  messageDesc(file_twinstore_v1_restore, 0);
 
 /**
- * Repeated with the same id, it only updates `lacks_outcomes` and `outcomes_version`.
+ * Repeated with the same id, it only sets `records_version`.
  *
  * @generated from message twinstore.v1.BeginRestoreRequest
  */
@@ -216,7 +172,7 @@ export type BeginRestoreRequest = Message<"twinstore.v1.BeginRestoreRequest"> & 
  * Use `create(BeginRestoreRequestSchema)` to create a new message.
  */
 export const BeginRestoreRequestSchema: GenMessage<BeginRestoreRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 2);
+  messageDesc(file_twinstore_v1_restore, 1);
 
 /**
  * @generated from message twinstore.v1.FinishRestoreRequest
@@ -243,18 +199,6 @@ export type FinishRestoreRequest = Message<"twinstore.v1.FinishRestoreRequest"> 
    * @generated from field: bool is_dry_run = 4;
    */
   isDryRun: boolean;
-
-  /**
-   * As in Restore.
-   *
-   * @generated from field: twinstore.v1.KeyHashes written_keys = 5;
-   */
-  writtenKeys?: KeyHashes;
-
-  /**
-   * @generated from field: twinstore.v1.KeyHashes kept_keys = 6;
-   */
-  keptKeys?: KeyHashes;
 };
 
 /**
@@ -262,7 +206,7 @@ export type FinishRestoreRequest = Message<"twinstore.v1.FinishRestoreRequest"> 
  * Use `create(FinishRestoreRequestSchema)` to create a new message.
  */
 export const FinishRestoreRequestSchema: GenMessage<FinishRestoreRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 3);
+  messageDesc(file_twinstore_v1_restore, 2);
 
 /**
  * @generated from message twinstore.v1.ListRestoresRequest
@@ -275,7 +219,7 @@ export type ListRestoresRequest = Message<"twinstore.v1.ListRestoresRequest"> & 
  * Use `create(ListRestoresRequestSchema)` to create a new message.
  */
 export const ListRestoresRequestSchema: GenMessage<ListRestoresRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 4);
+  messageDesc(file_twinstore_v1_restore, 3);
 
 /**
  * @generated from message twinstore.v1.ListRestoresResponse
@@ -308,7 +252,7 @@ export type ListRestoresResponse = Message<"twinstore.v1.ListRestoresResponse"> 
  * Use `create(ListRestoresResponseSchema)` to create a new message.
  */
 export const ListRestoresResponseSchema: GenMessage<ListRestoresResponse> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 5);
+  messageDesc(file_twinstore_v1_restore, 4);
 
 /**
  * @generated from message twinstore.v1.ListRestoresResponse.Keyspace
@@ -330,7 +274,7 @@ export type ListRestoresResponse_Keyspace = Message<"twinstore.v1.ListRestoresRe
  * Use `create(ListRestoresResponse_KeyspaceSchema)` to create a new message.
  */
 export const ListRestoresResponse_KeyspaceSchema: GenMessage<ListRestoresResponse_Keyspace> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 5, 0);
+  messageDesc(file_twinstore_v1_restore, 4, 0);
 
 /**
  * @generated from message twinstore.v1.PutOutcomesRequest
@@ -342,29 +286,18 @@ export type PutOutcomesRequest = Message<"twinstore.v1.PutOutcomesRequest"> & {
   keyspace: string;
 
   /**
-   * @generated from field: string source_cluster_id = 2;
-   */
-  sourceClusterId: string;
-
-  /**
+   * In ascending order of cell_id.
+   *
    * @generated from field: repeated twinstore.v1.PutOutcomesRequest.Outcome outcomes = 3;
    */
   outcomes: PutOutcomesRequest_Outcome[];
 
   /**
-   * The source's ListRestoresResponse.creation_micros. If absent, a source with this cluster's id is this cluster.
+   * Of an unfinished restore that no later one overlaps.
    *
-   * @generated from field: optional uint64 source_creation_micros = 4;
+   * @generated from field: string restore_id = 6;
    */
-  sourceCreationMicros?: bigint;
-
-  /**
-   * Of the restored backups that the outcomes were compared with. Unless it is 0, a call that would change an outcome
-   * fails with `aborted` if the keyspace has other backups by then.
-   *
-   * @generated from field: fixed64 stored_backups_hash = 5;
-   */
-  storedBackupsHash: bigint;
+  restoreId: string;
 };
 
 /**
@@ -372,20 +305,20 @@ export type PutOutcomesRequest = Message<"twinstore.v1.PutOutcomesRequest"> & {
  * Use `create(PutOutcomesRequestSchema)` to create a new message.
  */
 export const PutOutcomesRequestSchema: GenMessage<PutOutcomesRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 6);
+  messageDesc(file_twinstore_v1_restore, 5);
 
 /**
+ * As in a Scan with `outcome_keyspace`, without the key's U+0001.
+ *
  * @generated from message twinstore.v1.PutOutcomesRequest.Outcome
  */
 export type PutOutcomesRequest_Outcome = Message<"twinstore.v1.PutOutcomesRequest.Outcome"> & {
   /**
-   * @generated from field: string transaction_id = 1;
+   * @generated from field: string cell_id = 1;
    */
-  transactionId: string;
+  cellId: string;
 
   /**
-   * The value from a Scan with `outcome_keyspace`.
-   *
    * @generated from field: bytes value = 2;
    */
   value: Uint8Array;
@@ -396,7 +329,7 @@ export type PutOutcomesRequest_Outcome = Message<"twinstore.v1.PutOutcomesReques
  * Use `create(PutOutcomesRequest_OutcomeSchema)` to create a new message.
  */
 export const PutOutcomesRequest_OutcomeSchema: GenMessage<PutOutcomesRequest_Outcome> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 6, 0);
+  messageDesc(file_twinstore_v1_restore, 5, 0);
 
 /**
  * @generated from message twinstore.v1.PutOutcomesResponse
@@ -409,7 +342,7 @@ export type PutOutcomesResponse = Message<"twinstore.v1.PutOutcomesResponse"> & 
  * Use `create(PutOutcomesResponseSchema)` to create a new message.
  */
 export const PutOutcomesResponseSchema: GenMessage<PutOutcomesResponse> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 7);
+  messageDesc(file_twinstore_v1_restore, 6);
 
 /**
  * @generated from message twinstore.v1.ContinuousBackup
@@ -466,7 +399,7 @@ export type ContinuousBackup = Message<"twinstore.v1.ContinuousBackup"> & {
  * Use `create(ContinuousBackupSchema)` to create a new message.
  */
 export const ContinuousBackupSchema: GenMessage<ContinuousBackup> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 8);
+  messageDesc(file_twinstore_v1_restore, 7);
 
 /**
  * Adds the backup to the status, or updates it.
@@ -527,7 +460,7 @@ export type ReportBackupRequest = Message<"twinstore.v1.ReportBackupRequest"> & 
  * Use `create(ReportBackupRequestSchema)` to create a new message.
  */
 export const ReportBackupRequestSchema: GenMessage<ReportBackupRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 9);
+  messageDesc(file_twinstore_v1_restore, 8);
 
 /**
  * @generated from message twinstore.v1.ForgetBackupRequest
@@ -549,7 +482,7 @@ export type ForgetBackupRequest = Message<"twinstore.v1.ForgetBackupRequest"> & 
  * Use `create(ForgetBackupRequestSchema)` to create a new message.
  */
 export const ForgetBackupRequestSchema: GenMessage<ForgetBackupRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 10);
+  messageDesc(file_twinstore_v1_restore, 9);
 
 /**
  * Adds an audit event. Any token may call it.
@@ -580,7 +513,7 @@ export type AuditTransferRequest = Message<"twinstore.v1.AuditTransferRequest"> 
  * Use `create(AuditTransferRequestSchema)` to create a new message.
  */
 export const AuditTransferRequestSchema: GenMessage<AuditTransferRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 11);
+  messageDesc(file_twinstore_v1_restore, 10);
 
 /**
  * @generated from enum twinstore.v1.AuditTransferRequest.Kind
@@ -616,7 +549,7 @@ export enum AuditTransferRequest_Kind {
  * Describes the enum twinstore.v1.AuditTransferRequest.Kind.
  */
 export const AuditTransferRequest_KindSchema: GenEnum<AuditTransferRequest_Kind> = /*@__PURE__*/
-  enumDesc(file_twinstore_v1_restore, 11, 0);
+  enumDesc(file_twinstore_v1_restore, 10, 0);
 
 /**
  * Needs an admin token.
@@ -625,7 +558,7 @@ export const AuditTransferRequest_KindSchema: GenEnum<AuditTransferRequest_Kind>
  */
 export const RestoreService: GenService<{
   /**
-   * Stores the outcomes of a backup's transactions. It overwrites none, and repeating it changes nothing.
+   * Gives the mutated keys in a restore's range the states that these outcomes have for them. It is idempotent.
    *
    * @generated from rpc twinstore.v1.RestoreService.PutOutcomes
    */
