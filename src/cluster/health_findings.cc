@@ -464,6 +464,8 @@ void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
   add_component_findings(status);
   add_backup_findings(map, evidence, status);
   add_slow_node_finding(map, evidence, status);
+  for (const auto& [site, description] : evidence.slow_sites)
+    *status.add_findings() = make_slow_site_finding(get_site_name(map, site), description);
   add_identity_findings(map, evidence, status);
   auto disk = status.mutable_disks()->begin();
   for (const auto& [id, row] : map.get_disks()) {

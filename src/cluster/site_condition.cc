@@ -69,4 +69,17 @@ v1::HealthFinding make_suspension_finding(const v1::SiteStatus& site) {
   return finding;
 }
 
+v1::HealthFinding make_slow_site_finding(const std::string& site_name, std::string_view evidence) {
+  v1::HealthFinding finding;
+  finding.set_code("SITE_SLOW");
+  finding.set_health(v1::HEALTH_OK);
+  finding.set_message(fmt::format("Mirroring to site {} delays commits: {}", site_name, evidence));
+  finding.add_names(site_name);
+  finding.set_action(fmt::format(
+      "Check its disks or the link. Mirroring continues while counters are on time, or the other site "
+      "cannot serve alone. To trade redundancy for latency, run `twinstore site suspend {}`.",
+      site_name));
+  return finding;
+}
+
 }  // namespace twinstore

@@ -26,5 +26,6 @@ v1::MirroringSuspension describe_suspension(const wire::MirroringSuspension& sus
 std::string format_suspension(std::string_view site_name, const v1::MirroringSuspension& suspension);
 // `site` has a suspension.
 v1::HealthFinding make_suspension_finding(const v1::SiteStatus& site);
+v1::HealthFinding make_slow_site_finding(const std::string& site_name, std::string_view evidence);
 
 }  // namespace twinstore

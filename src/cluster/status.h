@@ -38,6 +38,8 @@ struct StatusEvidence {
   bool is_map_unconfirmed = false;
   // How long each volume below its target of copies has been so.
   std::map<VolumeId, Duration> degraded_durations;
+  // The evidence against each site that delays commits and is still mirrored to.
+  std::map<SiteId, std::string> slow_sites;
 };
 
 // The redundancy ledger. A copy is healthy only if the map lists it as in sync and a current report shows

@@ -393,7 +393,8 @@ v1::GetStatusResponse Controller::get_status(const v1::GetStatusRequest& request
                           .active_controller = is_active() ? options_.id : peers_.find_active_controller(now),
                           .has_map_conflict = follower_.has_conflict() || writer_.has_conflict(),
                           .is_map_unconfirmed = is_map_unconfirmed(),
-                          .degraded_durations = degradation_.get_durations()};
+                          .degraded_durations = degradation_.get_durations(),
+                          .slow_sites = detector_.get_site_monitor().describe_slow_sites(now)};
   for (const auto& [id, version] : evidence.live_controllers) {
     if (const wire::ControllerReport* report = peers_.find_current_report(id, now))
       evidence.controller_reports[id] = *report;

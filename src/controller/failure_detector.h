@@ -35,6 +35,7 @@ class FailureDetector {
                                                  Time now) const {
     return FailureDetector(*this).assess_cluster(map, reports, now, true);
   }
+  [[nodiscard]] const SiteMonitor& get_site_monitor() const { return sites_; }
 
  private:
   // What this controller has observed of a disk.

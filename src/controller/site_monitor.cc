@@ -119,7 +119,8 @@ void SiteMonitor::follow_map(const ClusterMap& map, Time now) {
   const Stage suspended_stage = suspension.is_on_trial() ? Stage::kTrial : Stage::kSuspended;
   const Stage stage = map.get_settings().has_mirroring_suspension() ? suspended_stage : Stage::kMirroring;
   if (std::exchange(stage_, stage) == stage) return;
-  harm_timers_ = {};
+  harm_timers_ = blame_timers_ = {};
+  lasting_blames_ = {};
   recovery_timer_ = {};
   if (stage == Stage::kMirroring) return backoffs_[suspended_site_].record_return(now);
   suspended_site_ = suspension.site();
@@ -142,16 +143,27 @@ void SiteMonitor::suspend_site(const ClusterMap& map, SiteId site, const Blame& 
   suspension.set_evidence(blame.evidence);
 }
 
+const SiteMonitor::Blame* SiteMonitor::find_lasting_blame(SiteId site, Time now) const {
+  const std::optional<std::pair<Time, Blame>>& lasting = lasting_blames_[site];
+  return lasting && now - lasting->first <= kSuspensionPeriod ? &lasting->second : nullptr;
+}
+
+std::map<SiteId, std::string> SiteMonitor::describe_slow_sites(Time now) const {
+  std::map<SiteId, std::string> descriptions;
+  for (const SiteId site : {0U, 1U}) {
+    // Evicted disks delay nothing, and have their own finding.
+    if (const Blame* blame = find_lasting_blame(site, now); blame != nullptr && !blame->are_disks_evicted)
+      descriptions[site] = blame->evidence;
+  }
+  return descriptions;
+}
+
 void SiteMonitor::update_suspension(const ClusterMap& map, const ReportTable& reports, Time now,
                                     ClusterView& view) {
   follow_map(map, now);
   std::array<std::optional<Blame>, 2> blames = blame_storage(map, reports, view, now);
-  const std::optional<Blame> link = blame_link(map, reports, now);
-  if (link_timer_.add_sample(link.has_value(), now, kSuspensionPeriod)) lasting_link_blame_ = {now, *link};
-  const auto choose_loser = [&] {
-    return stage_ == Stage::kMirroring ? 1 - choose_favoured_site(map) : suspended_site_;
-  };
-  if (link && !blames[0] && !blames[1]) blames[choose_loser()] = link;
+  if (std::optional<Blame> link = blame_link(map, reports, now); link && !blames[0] && !blames[1])
+    blames[stage_ == Stage::kMirroring ? 1 - choose_favoured_site(map) : suspended_site_] = std::move(link);
 
   if (stage_ == Stage::kMirroring) {
     if (are_counters_harmed(list_current_records(map, reports, now))) harm_time_ = now;
@@ -161,10 +173,14 @@ void SiteMonitor::update_suspension(const ClusterMap& map, const ReportTable& re
       const bool is_harmful =
           blame && harm_time_ >= now - (blame->are_disks_evicted ? kSiteTrialPeriod : 0ns);
       if (add_harm_sample(site, is_harmful, now)) suspend_site(map, site, *blame, view);
+      if (blame_timers_[site].add_sample(blame.has_value(), now, kSuspensionPeriod))
+        lasting_blames_[site] = {now, *blame};
       // A queue that delays the heartbeats ends as a cut. The idle link would then let the site back in at
       // once.
-      if (lasting_link_blame_.first >= now - kSuspensionPeriod && !has_working_storage(map, view, site))
-        suspend_site(map, site, lasting_link_blame_.second, view);
+      const Blame* lasting = find_lasting_blame(site, now);
+      if (lasting != nullptr && lasting->cause == Suspension::CAUSE_LINK &&
+          !has_working_storage(map, view, site))
+        suspend_site(map, site, *lasting, view);
     }
     return;
   }

@@ -23,6 +23,8 @@ class SiteMonitor {
   // Sets `view.suspension` and `view.is_trial_paused`. `view.disks` has the verdicts on single disks.
   // Call at least once per heartbeat interval.
   void update_suspension(const ClusterMap& map, const ReportTable& reports, Time now, ClusterView& view);
+  // The evidence against each site that delays commits and is still mirrored to.
+  [[nodiscard]] std::map<SiteId, std::string> describe_slow_sites(Time now) const;
 
  private:
   enum class Stage : uint8_t { kMirroring, kSuspended, kTrial };
@@ -38,6 +40,7 @@ class SiteMonitor {
   std::array<std::optional<Blame>, 2> blame_storage(const ClusterMap& map, const ReportTable& reports,
                                                     const ClusterView& view, Time now);
   std::optional<Blame> blame_link(const ClusterMap& map, const ReportTable& reports, Time now);
+  [[nodiscard]] const Blame* find_lasting_blame(SiteId site, Time now) const;
   void follow_map(const ClusterMap& map, Time now);
   // Returns whether `site` is harmful now, and has been for long enough.
   bool add_harm_sample(SiteId site, bool is_harmful, Time now);
@@ -51,12 +54,13 @@ class SiteMonitor {
   std::map<DiskId, RecentWindow<Duration>> disk_delays_;
   RecentWindow<Duration> site_backlog_{kDelayWindow};
   RecentWindow<Duration> link_backlog_{kDelayWindow};
-  EvidenceTimer link_timer_;
-  // The latest blame of the link that had lasted for kSuspensionPeriod, whether or not it harmed counters.
-  std::pair<Time, Blame> lasting_link_blame_{Time::min(), {}};
   std::array<Backoff, 2> backoffs_{Backoff(kFirstSiteBackoff), Backoff(kFirstSiteBackoff)};
-  // Both start again with each stage.
+  // The rest starts again with each stage.
   std::array<EvidenceTimer, 2> harm_timers_;
+  std::array<EvidenceTimer, 2> blame_timers_;
+  // The latest blame that had lasted for kSuspensionPeriod, whether or not counters were harmed, and its
+  // time.
+  std::array<std::optional<std::pair<Time, Blame>>, 2> lasting_blames_;
   EvidenceTimer recovery_timer_;
 };
 

@@ -326,6 +326,22 @@ class SiteTest(RunbookTestCase):
         self.check_history()
 
 
+class SlowSiteTest(RunbookTestCase):
+    def test_mirroring_is_suspended_and_resumed(self) -> None:
+        self.assertIn("two disk groups of site south", self.run_command("site suspend north"))
+        self.wait_for_codes("MIRRORING_SUSPENDED", "VOLUMES_DEGRADED")
+        self.prometheus.wait_for_alert("TwinstoreSiteDown", code="MIRRORING_SUSPENDED")
+        self.assertIn("an operator requested it", self.run_command("status", exit_code=1))
+        self.run_command("site resume north")
+        self.wait_until_healthy()
+        self.assertRegex(self.run_command("events --limit 200"), "MIRRORING_RESUMED .*north")
+
+        self.run_command("site suspend south")
+        self.assertIn("without a trial", self.run_command("site resume south --skip-trial"))
+        self.wait_until_healthy()
+        self.check_history()
+
+
 class NodeAndDiskTest(RunbookTestCase):
     def test_slow_node(self) -> None:
         self.inject_faults("delay", "node:north-01")

@@ -63,6 +63,20 @@ TEST_F(SiteMonitorTest, SuspensionNeedsHarmAndALastingDelayThatOnlyOneSiteHas) {
   EXPECT_EQ(get_evicted_nodes(), (std::set<NodeId>{1, 2, 3, 4}));
 }
 
+TEST_F(SiteMonitorTest, SlowSiteThatHarmsNoCounterIsNamedAndStaysMirrored) {
+  ASSERT_EQ(get_cause_after({.north_disk_delay = 70ms, .late_percent = 0}), Suspension::CAUSE_UNSPECIFIED);
+  const v1::GetStatusResponse status = cluster->get_status();
+  const auto finding = std::ranges::find(status.findings(), "SITE_SLOW", &v1::HealthFinding::code);
+  ASSERT_NE(finding, status.findings().end());
+  EXPECT_EQ(
+      finding->message(),
+      "Mirroring to site north delays commits: most of its disks took 70 ms or more, against 0 ms in site "
+      "south");
+  get_cause_after({});
+  const v1::GetStatusResponse later = cluster->get_status();
+  EXPECT_EQ(std::ranges::count(later.findings(), "SITE_SLOW", &v1::HealthFinding::code), 0);
+}
+
 TEST_F(SiteMonitorTest, SlowLinkSuspendsTheSiteThatWouldLoseACut) {
   EXPECT_EQ(get_cause_after({.link_backlog = 100ms}), Suspension::CAUSE_LINK);
   EXPECT_EQ(get_suspension().site(), 1 - get_map().get_settings().preferred_site());
