@@ -104,7 +104,7 @@ class RetentionTest(BackupTestCase):
         self.write_two_bases("refused")
         command = f"twinstore backup undo refused refused-old --key-file key --config {reader_path}"
         process = subprocess.run(command.split(), cwd=self.directory, capture_output=True, text=True, check=False)
-        self.assertIn("Commit with mutations needs the writer role", process.stderr)
+        self.assertIn("Commit with mutations needs the admin or writer role", process.stderr)
         self.assertEqual(list(self.directory.glob("refused/restore-*")), [])
 
     def test_undo_of_no_transaction_removes_the_marker_of_an_interrupted_run(self) -> None:
