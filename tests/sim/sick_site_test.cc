@@ -232,7 +232,14 @@ TEST_F(SickSiteTest, SlowDiskRejoinsNoCommitLogUntilItKeepsUp) {
   get_cluster().get_disk(1).slow_down(40ms);
   ASSERT_TRUE(wait_until([&] { return !is_up() && !is_in_commit_log(); }));
   ASSERT_TRUE(wait_until(is_up));
-  EXPECT_TRUE(wait_until([&] { return !is_up() || is_in_commit_log(); }));
+  // Each slow period is too short for another eviction.
+  for (int round = 0; round < 8; ++round) {
+    get_cluster().get_disk(1).heal();
+    run_for(kDiskTrialPeriod / 2);
+    get_cluster().get_disk(1).slow_down(40ms);
+    run_for(kMinSlowDiskPeriod / 2);
+  }
+  EXPECT_TRUE(is_up());
   EXPECT_FALSE(is_in_commit_log());
   get_cluster().get_disk(1).heal();
   EXPECT_TRUE(get_cluster().get_world().run_until(is_in_commit_log, kRecoveryTimeout));
