@@ -157,7 +157,9 @@ Result<int> import_file(const FileArguments& arguments) {
   exit_on_termination("The import may be partial. Run it again; no row is applied twice.");
   fmt::print(stderr, "The transaction ids start with {}\n", job_id);
   audit_transfer(**client, v1::AuditTransferRequest::KIND_IMPORT,
-                 fmt::format("{} rows as {} from {}", *row_count, job_id, arguments.path));
+                 fmt::format("{} rows{}{} as {} from {}", *row_count,
+                             arguments.should_overwrite ? " with --overwrite" : "",
+                             arguments.ignores_versions ? " --ignore-versions" : "", job_id, arguments.path));
   if (const Result<> unchanged = check_file_unchanged(); !unchanged)
     return make_error(unchanged.error().code, "{}\nNothing was imported.", unchanged.error().message);
   RejectsFile rejects(get_rejects_path(arguments, job_id), arguments.get_format());

@@ -76,6 +76,7 @@ class CommandTest(MaintenanceTestCase):
             # The rejected rows keep their versions.
             self.assertIn("2 in conflict", self.run_command(f"import rejects.{extension} --overwrite", exit_code=2))
             self.assertIn("2 written", self.run_command(f"import rejects.{extension} --overwrite --ignore-versions"))
+        self.assertIn("2 rows with --overwrite --ignore-versions as import-", self.run_command("events --audit"))
 
     def test_import_names_and_saves_every_skipped_row(self) -> None:
         rows = [f"state/plates/{index},{vin}\n" for vin in ("first", "second") for index in range(600)]
