@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file twinstore/v1/settings.proto.
  */
 export const file_twinstore_v1_settings: GenFile = /*@__PURE__*/
-  fileDesc("Cht0d2luc3RvcmUvdjEvc2V0dGluZ3MucHJvdG8SDHR3aW5zdG9yZS52MSImCgdTZXR0aW5nEgwKBG5hbWUYASABKAkSDQoFdmFsdWUYAiABKAkiUQoSU2V0U2V0dGluZ3NSZXF1ZXN0EicKCHNldHRpbmdzGAEgAygLMhUudHdpbnN0b3JlLnYxLlNldHRpbmcSEgoKaXNfZHJ5X3J1bhgCIAEoCGIGcHJvdG8z");
+  fileDesc("Cht0d2luc3RvcmUvdjEvc2V0dGluZ3MucHJvdG8SDHR3aW5zdG9yZS52MSImCgdTZXR0aW5nEgwKBG5hbWUYASABKAkSDQoFdmFsdWUYAiABKAkiUQoSU2V0U2V0dGluZ3NSZXF1ZXN0EicKCHNldHRpbmdzGAEgAygLMhUudHdpbnN0b3JlLnYxLlNldHRpbmcSEgoKaXNfZHJ5X3J1bhgCIAEoCEI5Cgx0d2luc3RvcmUudjFCDVNldHRpbmdzUHJvdG9QAVoYdHdpbnN0b3JlL3YxO3R3aW5zdG9yZXYxYgZwcm90bzM");
 
 /**
  * @generated from message twinstore.v1.Setting
