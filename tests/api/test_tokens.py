@@ -45,7 +45,12 @@ class TokenTest(TokenTestCase):
             office = self.create_client(f"{site}-fees", f"--role writer --prefix {site}/fees/ --read-prefix state/")
             mutations = [Add(f"{site}/fees/ledger", 4500)]
             for _ in range(2):
-                office.run_transaction(["state/fee"], lambda _, result=mutations: result, transaction_id="receipt-1", outcome_key=f"{site}/fees/ledger")
+                office.run_transaction(
+                    ["state/fee"],
+                    lambda _, result=mutations: result,
+                    transaction_id="receipt-1",
+                    outcome_key=f"{site}/fees/ledger",
+                )
             self.assertEqual(office.get([f"{site}/fees/ledger"])[0].value, 4500)
 
     def test_rerun_with_a_forbidden_mutation_reports_the_earlier_commit(self) -> None:
@@ -72,7 +77,9 @@ class TokenTest(TokenTestCase):
         with self.assertRaisesRegex(TwinstoreError, "already_exists"):
             payer.run_transaction(["state/fee"], refuse_debit, transaction_id="debit", outcome_key="north/payer/fee")
         with self.assertRaises(ValueError):
-            other.run_transaction(["state/fee"], refuse_debit, transaction_id="debit", outcome_key="north/neighbour/fee")
+            other.run_transaction(
+                ["state/fee"], refuse_debit, transaction_id="debit", outcome_key="north/neighbour/fee"
+            )
 
     def test_prefixes_limit_every_request(self) -> None:
         self.admin.commit([Put(key, 1) for key in ("north/own/a", "north/own/b", "north/owner", "north/x", "state/y")])
@@ -128,7 +135,9 @@ class TokenTest(TokenTestCase):
         with self.assertRaisesRegex(TwinstoreError, "invalid_argument") as raised:
             office.get_transaction("type-error", "south/own/a")
         self.assertNotIn("secret", raised.exception.message)
-        self.assertEqual(self.get_error_code(lambda: office.abort_transaction("id", "south/own/a")), "permission_denied")
+        self.assertEqual(
+            self.get_error_code(lambda: office.abort_transaction("id", "south/own/a")), "permission_denied"
+        )
 
     def test_token_uses_an_id_only_for_its_own_prefixes(self) -> None:
         offices = [f"north/office{number}/" for number in range(3)]
@@ -140,12 +149,18 @@ class TokenTest(TokenTestCase):
         for client, prefix in zip(clients, offices, strict=True):
             self.assertIsNone(client.get_transaction("shared-id", prefix + "fee"))
             versions.append(
-                client.commit([Add(prefix + "fee", 1), Add("state/ids/sum", 1)], transaction_id="shared-id", outcome_key=prefix + "fee")
+                client.commit(
+                    [Add(prefix + "fee", 1), Add("state/ids/sum", 1)],
+                    transaction_id="shared-id",
+                    outcome_key=prefix + "fee",
+                )
             )
         for client, prefix, first in zip(clients, offices, versions, strict=True):
             mutations = [Add(prefix + "fee", 1), Add("state/ids/sum", 1)]
             for sender in (client, self.admin):
-                self.assertEqual(sender.commit(mutations, transaction_id="shared-id", outcome_key=prefix + "fee"), first)
+                self.assertEqual(
+                    sender.commit(mutations, transaction_id="shared-id", outcome_key=prefix + "fee"), first
+                )
                 self.assertEqual(sender.get_transaction("shared-id", prefix + "fee"), first)
                 with self.assertRaisesRegex(TwinstoreError, "already_exists"):
                     sender.commit([Add(prefix + "other", 1)], transaction_id="shared-id", outcome_key=prefix + "fee")
@@ -170,7 +185,10 @@ class TokenTest(TokenTestCase):
         for office_version, central_version in ((1, 0), (0, 1), (0, 0)):
             transaction_id = f"lookup-{office_version}-{central_version}"
             first = office.commit(
-                [Put(office_key, 1)], {"north/lookup/absent": office_version}, transaction_id=transaction_id, outcome_key=office_key
+                [Put(office_key, 1)],
+                {"north/lookup/absent": office_version},
+                transaction_id=transaction_id,
+                outcome_key=office_key,
             )
             second = self.admin.commit(
                 [Put(central_key, 1), Put("north/renewal", 1)],
@@ -188,7 +206,10 @@ class TokenTest(TokenTestCase):
         )
         commit = first.commit([Put("north/common/a", 1)], transaction_id="common", outcome_key="north/first/a")
         failure = second.commit(
-            [Put("north/common/b", 1), Put("north/second/b", 1)], {"north/common/absent": 1}, transaction_id="common", outcome_key="north/second/b"
+            [Put("north/common/b", 1), Put("north/second/b", 1)],
+            {"north/common/absent": 1},
+            transaction_id="common",
+            outcome_key="north/second/b",
         )
         self.assertEqual((commit.is_committed, failure.is_committed), (True, False))
         self.assertEqual(self.admin.get_transaction("common", "north/common/a"), commit)
