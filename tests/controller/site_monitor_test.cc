@@ -77,6 +77,21 @@ TEST_F(SiteMonitorTest, SlowSiteThatHarmsNoCounterIsNamedAndStaysMirrored) {
   EXPECT_EQ(std::ranges::count(later.findings(), "SITE_SLOW", &v1::HealthFinding::code), 0);
 }
 
+TEST_F(SiteMonitorTest, SiteWithSlowSyncsIsSuspendedWithinFourSeconds) {
+  constexpr Duration kSyncLatency = 400ms;
+  cluster->edit_report = [&, start_time = cluster->runtime.now()](wire::NodeReport& report) {
+    report.mutable_delays()->set_late_commit_count(10);
+    if (report.node() > 4) return;
+    for (wire::DiskReport& disk : *report.mutable_disks()) {
+      disk.set_sync_latency_us(kSyncLatency / 1us);
+      // Each sync starts when the previous one ends.
+      disk.set_stall_us((cluster->runtime.now() - start_time) % kSyncLatency / 1us);
+    }
+  };
+  EXPECT_LT(cluster->wait_until([&] { return get_suspension().cause() == Suspension::CAUSE_STORAGE; }), 4s);
+  EXPECT_EQ(count_members([](const wire::Member& member) { return member.disk() <= 8; }), 0);
+}
+
 TEST_F(SiteMonitorTest, SlowLinkSuspendsTheSiteThatWouldLoseACut) {
   EXPECT_EQ(get_cause_after({.link_backlog = 100ms}), Suspension::CAUSE_LINK);
   EXPECT_EQ(get_suspension().site(), 1 - get_map().get_settings().preferred_site());

@@ -51,6 +51,26 @@ TEST_F(OutageKnownIssueTest, LogWithRetainedRecordsIsExpectedToRefuseBatchCommit
   GTEST_SKIP() << "expected failure: the node refuses batch commits while South is down";
 }
 
+// U4: the link is idle between the puts, so the site passes its trial, and the next put is too much again.
+TEST_F(OutageKnownIssueTest, LinkFarBelowTheWriteRateIsExpectedToEvictASiteRepeatedly) {
+  start_cluster({.copies_per_site = 1, .scrub_interval = 24h, .network = {.link_bytes_per_second = 375'000}});
+  Client& client = get_cluster().add_client(kNorth, get_cluster().list_nodes(kNorth));
+  const auto is_in_both_sites = [&] {
+    return std::ranges::all_of(std::array{kNorth, kSouth}, [&](SiteId site) {
+      return std::ranges::any_of(get_cluster().list_nodes(site),
+                                 [&](DiskId disk) { return is_member(disk); });
+    });
+  };
+  for (int index = 0; index < 3; ++index) {
+    const std::string key = fmt::format("north/{}", index);
+    client.commit(make_put(key, key, std::string(4 * kMebibyte, 'x')), {}, [](const auto&) {});
+    ASSERT_TRUE(wait_until(std::not_fn(is_in_both_sites))) << "the bug is fixed: require no eviction";
+    ASSERT_TRUE(
+        get_scenario().get_world().run_until([&] { return get_cluster().is_fully_redundant(); }, 10min));
+  }
+  GTEST_SKIP() << "expected failure: each put of 4 MiB over a link of 3 Mb/s evicts a site";
+}
+
 // N10
 TEST_F(OutageKnownIssueTest, FailoverAfterALargeCommitIsExpectedToTransferItAgain) {
   constexpr size_t kValueBytes = 8'000'000;
