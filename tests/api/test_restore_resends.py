@@ -11,6 +11,7 @@ from unittest import mock
 
 from lab_test_case import LabTestCase
 from twinstore import Add, Client, ClientConfig, Put, Record, TwinstoreError
+from twinstore.records import JsonObject
 
 LAB_OPTIONS = "--nodes-per-site 2 --disk-groups 2 --copies-per-site 1 --disk-mode modelled"
 
@@ -179,6 +180,30 @@ class RestoreResendTest(LabTestCase):
         for _ in range(2):
             self.add("outside", 5, "north/outside", cluster=self.new_cluster)
             self.assertEqual(self.get_integer("north/outside", self.new_cluster), 5)
+
+    def test_longest_names(self) -> None:
+        source, target = (
+            self.enterContext(Client(ClientConfig.read_file(path), timeout=30))
+            for path in (self.config_path, self.directory / "new/client.json")
+        )
+        transaction_id = "i" * 128
+        keys = [f"south/long/{index}\0\0é".ljust(1023, "k") for index in range(3)]
+
+        def commit_all(client: Client) -> list[int]:
+            return [
+                client.commit([Add(key, 1)], transaction_id=transaction_id, outcome_key=key).version for key in keys
+            ]
+
+        versions = commit_all(source)
+        request: JsonObject = {"outcomeKeyspace": "south", "startKey": "\x01" + transaction_id, "limit": 1}
+        token = source._call_record_method("Scan", request)["nextPageToken"]
+        page = source._call_record_method("Scan", request | {"pageToken": token})
+        self.assertEqual(page["records"][0]["key"], f"\x01{transaction_id}\0{keys[1]}")
+        self.run_command("backup create long south/long/")
+        self.run_command(f"backup restore long {self.new_cluster}")
+        self.assertEqual(commit_all(target), versions)
+        outcome = target.get_transaction(transaction_id, keys[2])
+        self.assertEqual(outcome and outcome.version, versions[2])
 
     def test_backup_after_a_restore(self) -> None:
         self.create_backup_between_adds("twice")
