@@ -76,6 +76,8 @@ It found three mistakes in this design, within its first 60 seeds:
 2. After two failed writes of the catalog and a restart, the skip was in neither the catalog nor the last segment, and the status named an unrestorable moment. A skip that a start finds is now stored before the next segment.
 3. When a new feed followed unreadable segments, `list` included them until the next pass. They are now recorded as damaged at once.
 
+Seed 874 found another: a full store counted retention from beyond a skip that only the follower knew, and so deleted three seconds too many.
+
 Eight rules were then removed one at a time:
 
 | Removed | Caught by |
@@ -86,7 +88,7 @@ Eight rules were then removed one at a time:
 | Confirming a listing by a read | `EmptyListingsChangeNothing`. The model misses it: a wrong listing then loses nothing, and only fails a restore. |
 | Checking the segment that a binary search has selected | `TruncatedReplyDuringTheSearchDoesNotEndATimelineBeforeItsMoment`. The former code lacked this check, so one truncated reply could make `restore --at` omit changes. |
 
-A process test found a fourth mistake: after the newest base had lost its segments, no moment counted as restorable, so a full directory was never freed.
+A process test found one more mistake: after the newest base had lost its segments, no moment counted as restorable, so a full directory was never freed.
 
 The model does not cover a rollback of the cluster, the scans of a base, S3's HTTP layer, or damage to the catalog. Process tests cover the first three.
 

@@ -336,6 +336,16 @@ Result<> RepositoryWriter::finish_deletion() {
 Result<> RepositoryWriter::free_space(Timestamp now, const RestoreLookup& find_restored_version) {
   needs_resume_ = true;
   stop_jobs();
+  // A restore cannot pass a skip that is not stored, so the retention period ends before it.
+  const Catalog& stored = repository_.get_catalog();
+  const auto is_unstored = [&](const wire::SegmentSkip& skip) {
+    return pass_skip(stored, skip.first()) != skip.end();
+  };
+  if (std::ranges::any_of(catalog_.skips(), is_unstored)) {
+    Timestamp last_version = stored.saved_version();
+    for (const RepositoryBase& base : stored.bases()) last_version = std::max(last_version, base.version());
+    now = std::min(now, last_version);
+  }
   // Each round looks for restores again, because one may begin during the verification.
   Result<MaintenancePlan> plan = plan_with_restores(now, find_restored_version);
   for (; plan && std::ranges::any_of(plan->catalog.bases(), is_awaited_by_expiry);

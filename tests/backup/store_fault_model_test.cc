@@ -385,6 +385,11 @@ class BackupModel {
   std::optional<RepositoryWriter> writer_;
 };
 
+TEST(StoreFaultModelTest, FullStoreCountsNoRetentionBeyondASkipThatIsNotStored) {
+  Coverage coverage;
+  BackupModel(874, coverage).run();
+}
+
 TEST(StoreFaultModelTest, RestorableMomentsRestoreExactlyAndRetainedOnesStay) {
   const char* selection = std::getenv("TWINSTORE_MODEL_SEEDS");  // NOLINT(concurrency-mt-unsafe)
   const std::pair<std::string, std::string> bounds =
