@@ -76,7 +76,8 @@ It found three mistakes in this design, within its first 60 seeds:
 2. After two failed writes of the catalog and a restart, the skip was in neither the catalog nor the last segment, and the status named an unrestorable moment. A skip that a start finds is now stored before the next segment.
 3. When a new feed followed unreadable segments, `list` included them until the next pass. They are now recorded as damaged at once.
 
-Seed 874 found another: a full store counted retention from beyond a skip that only the follower knew, and so deleted three seconds too many.
+Two more concerned a skip that only the follower knew. At seed 874, a full store counted retention from beyond it, and deleted three seconds too many. At seed 977, it was stored after its segment had been lost,
+which hid two intact segments. Skips are thus the design's weakest part: all five mistakes involve one.
 
 Eight rules were then removed one at a time:
 

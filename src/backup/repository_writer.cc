@@ -106,6 +106,8 @@ Result<wire::ChangeSegment> RepositoryWriter::resume() {
   if (catalog_.repository_id().empty() ||
       !google::protobuf::util::MessageDifferencer::Equals(stored, repository_.get_catalog()))
     catalog_ = repository_.get_catalog();
+  // A skip that is not stored counts only while the segment that has it is readable.
+  *catalog_.mutable_skips() = repository_.get_catalog().skips();
 
   // The chunks are read before the segments, because another follower may be adding both.
   const RepositoryBase newest = catalog_.bases().empty() ? RepositoryBase() : *catalog_.bases().rbegin();

@@ -385,9 +385,10 @@ class BackupModel {
   std::optional<RepositoryWriter> writer_;
 };
 
-TEST(StoreFaultModelTest, FullStoreCountsNoRetentionBeyondASkipThatIsNotStored) {
+// These seeds fill the store, or lose a segment, while that segment's skip is not in the stored catalog.
+TEST(StoreFaultModelTest, SkipThatIsNotStoredLosesNoMoment) {
   Coverage coverage;
-  BackupModel(874, coverage).run();
+  for (const uint64_t seed : {874, 977}) BackupModel(seed, coverage).run();
 }
 
 TEST(StoreFaultModelTest, RestorableMomentsRestoreExactlyAndRetainedOnesStay) {
