@@ -119,3 +119,10 @@ Other machines than in the first run, with the same sizes; one North machine was
 | Evictions | Up to three `DISKS_DOWN` events after the site's own, the last at 31 s. Counters also got busy replies near 96 s. |
 
 So the link is full, and the two misses stand: p99 is 1.3 to 2.8 times the healthy one, and a slow target machine sets the end.
+
+## The window did not bound the queue
+
+Slightly larger outcomes made a simulated repair across a 1 MB/s link report silent nodes. The link's window is the rate times 40 ms more than the round trip, and the rate kept rising while half of it was used. So it
+reached about twice the link's capacity, and the window grew with it. The rate now stops rising while every acknowledgement of an interval takes longer than the window. With 185 to 215 records, 2 of 31 variants of
+`RepairOfVolumesAndCommitLogsDoesNotEvictAcrossASlowLink` failed before, and none after. A first form compared the delay with the long-term minimum round trip, and so starved repairs after a change of route
+(`LongerRouteIsNotLoad`). It was measured only in the simulator.
