@@ -31,6 +31,12 @@ No test had a `COST`, so the one-CPU tests filled each gap, and the wide tests r
 
 The rule of `make known-issues` is now that a script passes only if its bug shows. In one run on overloaded CPUs, 18 of 24 did. That is why they cannot be strict within `make test`.
 
+## Result
+
+`make test` on a fresh clone of 09c68b74 took 603 s on 32 cores, 530 s of them in CTest, for 2,920 tests. The lints ended within that time.
+The compiler cache was warm, which saves up to about 100 s. Other builds and labs shared the machine, at a load average of up to 230, and one failing test held its CPUs for 256 s.
+A run on an idle machine has not been measured. The Python labs are now the largest part, with 3,700 s at two CPUs each.
+
 ## Search for intermittent failures
 
 | Tests | Load | Failures |

@@ -1,1 +1,1 @@
-add_twinstore_test(backup twinstore_backup)
+add_twinstore_test(backup twinstore_backup PROPERTIES COST 25)

@@ -80,9 +80,9 @@ class MigrationTest : public StoreFixture {
 
   // An earlier build refuses a disk if its manifest or any of its segments has a later version.
   void expect_current_version() const {
-    EXPECT_EQ(get_envelope_version(read_file(get_disk_path("manifest")).value()), 4);
+    EXPECT_EQ(get_envelope_version(read_file(get_disk_path("manifest")).value()), 5);
     EXPECT_EQ(get_envelope_version(read_file(find_files(get_disk_path("log"), ".segment").back()).value()),
-              4);
+              5);
   }
 
   std::string uuid_;
@@ -99,9 +99,7 @@ TEST_F(MigrationTest, ServesAtOnceAndReplacesBlobFiles) {
   wait_until([this] { return !has_blob_files(); });
   expect_all_data();
   // A file's name disappears before its removal returns and is counted.
-  for (int count = 0; count < 200 && get_store().get_health().used_bytes >= 11'000'000; ++count)
-    run_loop_for(10ms);
-  EXPECT_LT(get_store().get_health().used_bytes, 11'000'000);
+  wait_until([this] { return get_store().get_health().used_bytes < 11'000'000; });
   stop_process();
   EXPECT_THAT(inspect_disk(get_disk_path("")).value().damage, testing::IsEmpty());
   restart_process();
