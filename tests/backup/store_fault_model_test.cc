@@ -385,6 +385,12 @@ class BackupModel {
   std::optional<RepositoryWriter> writer_;
 };
 
+// These seeds fill the store, or lose a segment, while that segment's skip is not in the stored catalog.
+TEST(StoreFaultModelTest, SkipThatIsNotStoredLosesNoMoment) {
+  Coverage coverage;
+  for (const uint64_t seed : {874, 977}) BackupModel(seed, coverage).run();
+}
+
 TEST(StoreFaultModelTest, RestorableMomentsRestoreExactlyAndRetainedOnesStay) {
   const char* selection = std::getenv("TWINSTORE_MODEL_SEEDS");  // NOLINT(concurrency-mt-unsafe)
   const std::pair<std::string, std::string> bounds =
