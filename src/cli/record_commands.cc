@@ -89,7 +89,7 @@ void print_outcome(const v1::CommitResponse& response) {
   if (response.outcome() == v1::OUTCOME_NOT_FOUND) {
     fmt::print("no outcome is stored; a request in transit can still commit\n");
   } else if (response.outcome() == v1::OUTCOME_ABORTED) {
-    fmt::print("aborted; it has not committed, and never will\n");
+    fmt::print("aborted; nothing has committed with this id and outcome key, and nothing ever will\n");
   } else if (response.outcome() != v1::OUTCOME_COMMITTED) {
     fmt::print("{}\n", response.conflicts().empty() ? "this attempt has already failed"
                                                     : "condition failed; the current records are:");

@@ -207,7 +207,7 @@ Result<std::optional<v1::PutOutcomesRequest::Outcome>> OutcomeRestorer::plan_cel
   const Result<wire::StoredOutcome> current = parse_cell(stored);
   const Result<wire::StoredOutcome> backup = parse_cell(restored);
   if (!current || !backup) return tl::unexpected(current ? backup.error() : current.error());
-  if (stored == nullptr && !is_committed(*backup)) {
+  if (!is_committed(*backup) && (stored == nullptr || is_replaced_by(*current, *backup))) {
     entry.set_value(restored->value().data());
     return entry;
   }

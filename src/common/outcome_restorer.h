@@ -76,4 +76,9 @@ class OutcomeRestorer {
   KeyList kept_keys_;
 };
 
+// Whether a backup's outcome without a commit replaces `stored`. Only an abort does, since it is final.
+inline bool is_replaced_by(const wire::StoredOutcome& stored, const wire::StoredOutcome& restored) {
+  return restored.is_aborted() && !is_old_outcome(stored) && get_name_state(stored) < NameState::kAborted;
+}
+
 }  // namespace twinstore

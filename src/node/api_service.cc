@@ -6,6 +6,7 @@
 #include "common/address.h"
 #include "common/key_range.h"
 #include "common/restore_history.h"
+#include "common/restore_identity.h"
 #include "common/text.h"
 #include "node/access_policy.h"
 #include "node/change_position.h"
@@ -395,6 +396,11 @@ Result<> ApiService::handle_commit(RpcCall& call, RpcCall::Message& message) {
   if (auto valid = validate_request(request, backend_.get_map()); !valid) return valid;
   if (request.mutations_size() > 0) {
     if (auto allowed = check_access(*call.credential, kWriteOperation); !allowed) return allowed;
+  }
+  // Such an id passes the write block of its restore.
+  if (has_generated_restore_id(request.transaction_id())) {
+    if (auto allowed = check_access(*call.credential, "a Commit with a restore's transactionId"); !allowed)
+      return allowed;
   }
   if (auto allowed = check_scope(*call.credential, request); !allowed) return allowed;
   call.has_effects = true;

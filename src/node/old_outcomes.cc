@@ -54,6 +54,8 @@ struct Subject {
   std::vector<std::string> names;
   std::set<uint64_t> request_hashes;
   uint64_t read_keys_hash = 0;
+  // A lookup by an outcome key, which tells nothing about the keyspaces that its transaction mutated.
+  bool has_unknown_keyspaces = false;
 
   [[nodiscard]] bool may_be_helper() const { return request == nullptr || request->attempt() > 0; }
   [[nodiscard]] bool uses_keyspace(std::string_view keyspace) const {
@@ -116,6 +118,15 @@ class OldOutcomeJudge {
     return has_common_key(cell) && (cell.is_format2 || subject_.uses_keyspace(cell.cell.keyspace));
   }
 
+  // Whether it may be the commit that a lookup seeks, although it has no cell in the outcome key's keyspace.
+  [[nodiscard]] bool may_be_in_other_keyspace(const OldCell& commit) const {
+    return subject_.has_unknown_keyspaces && has_common_key(commit) &&
+           std::ranges::none_of(cells_, [&](const OldCell& cell) {
+             return subject_.uses_keyspace(cell.cell.keyspace) &&
+                    is_same_commit(cell.outcome, commit.outcome);
+           });
+  }
+
   // The state of the writes of `commit` to `keys`, which are in one keyspace.
   [[nodiscard]] WriteState get_write_state(const OldCell& commit, const KeyRange& keys) const {
     const auto copy = std::ranges::find_if(cells_, [&](const OldCell& cell) {
@@ -153,8 +164,9 @@ class OldOutcomeJudge {
     const bool is_same_transaction =
         is_resend(cell) || (has_read_keys ? has_same_read_keys && has_common_key(cell) : has_used_id(cell));
     // A rerun may have another token, and before format 4 nothing tells in which keyspaces a helper read.
-    const bool may_be_same_transaction =
-        has_same_read_keys || has_used_id(cell) || (cell.round > 0 && !outcome.has_format4_helper());
+    const bool may_be_same_transaction = has_same_read_keys || has_used_id(cell) ||
+                                         (cell.round > 0 && !outcome.has_format4_helper()) ||
+                                         may_be_in_other_keyspace(cell);
     const bool would_be_overwritten =
         cell.round == 0 && cell.slot == 0 && std::ranges::count(subject_.names, cell.cell.keyspace + '/') > 0;
     if (!is_same_transaction && !may_be_same_transaction && !would_be_overwritten) return {};
@@ -198,29 +210,17 @@ class OldCellReader : public std::enable_shared_from_this<OldCellReader> {
 
   void start() {
     for (const std::string& key : subject_.keys) keyspaces_.emplace(get_keyspace_name(key));
-    if (subject_.may_be_helper()) add_helper_keyspaces();
+    if (subject_.may_be_helper()) add_all_keyspaces();
     add_slots(0, 1);
     if (subject_.may_be_helper()) add_slots(1, 1);
     read_pending_cells();
   }
 
  private:
-  void add_helper_keyspaces() {
-    // Format 4 stored a round in the keyspaces that it read too. Earlier formats, and a restore, did not.
-    if (subject_.request != nullptr) {
-      for (const v1::Condition& condition : subject_.request->conditions())
-        keyspaces_.emplace(get_keyspace_name(condition.key()));
-    }
-    const wire::ClusterSettings& settings = backend_.map.get_settings();
-    if (settings.format4_sample_count() >= kTimestampSampleCount) return;
-    for (const wire::KeyspaceInfo& keyspace : settings.keyspaces()) {
-      const std::string prefix = keyspace.name() + '/';
-      const bool is_writable = may_write_prefix(context_, prefix) ||
-                               std::ranges::any_of(*context_.write_prefixes, [&](const std::string& allowed) {
-                                 return allowed.starts_with(prefix);
-                               });
-      if (is_writable && backend_.map.find_volume(keyspace.first_volume()) != nullptr)
-        keyspaces_.insert(keyspace.name());
+  // A rerun may have another token and other mutations, so nothing limits where the first run is stored.
+  void add_all_keyspaces() {
+    for (const wire::KeyspaceInfo& keyspace : backend_.map.get_settings().keyspaces()) {
+      if (backend_.map.find_volume(keyspace.first_volume()) != nullptr) keyspaces_.insert(keyspace.name());
     }
   }
 
@@ -316,10 +316,12 @@ void judge_old_outcomes(const OutcomeBackend& backend, RequestContext context,
 }
 
 void judge_old_outcomes(const OutcomeBackend& backend, RequestContext context,
-                        const std::string& transaction_id, const std::string& key, Completion<Verdict> done) {
-  std::make_shared<OldCellReader>(backend, context, Subject{.transaction_id = transaction_id, .keys = {key}},
-                                  std::move(done))
-      ->start();
+                        const v1::GetTransactionRequest& lookup, Completion<Verdict> done) {
+  const bool has_outcome_key = !lookup.outcome_key().empty();
+  Subject subject{.transaction_id = lookup.transaction_id(),
+                  .keys = {has_outcome_key ? lookup.outcome_key() : lookup.key()},
+                  .has_unknown_keyspaces = has_outcome_key && !is_keyspace_name(lookup.outcome_key())};
+  std::make_shared<OldCellReader>(backend, context, std::move(subject), std::move(done))->start();
 }
 
 }  // namespace twinstore

@@ -21,6 +21,6 @@ void judge_old_outcomes(const OutcomeBackend& backend, RequestContext context,
                         Completion<Verdict> done);
 // For a GetTransaction. `key` is its key or outcome_key.
 void judge_old_outcomes(const OutcomeBackend& backend, RequestContext context,
-                        const std::string& transaction_id, const std::string& key, Completion<Verdict> done);
+                        const v1::GetTransactionRequest& lookup, Completion<Verdict> done);
 
 }  // namespace twinstore

@@ -72,7 +72,7 @@ class OutcomeWriter : public std::enable_shared_from_this<OutcomeWriter> {
     wire::StoredOutcome outcome = entry.outcome;
     if (id != entry.cell && !outcome.result_keyspaces().empty()) outcome.mutable_response()->clear_results();
     if (is_committed(outcome)) return restore_commit(stored, std::move(outcome), range_);
-    if (stored) return false;
+    if (stored && !is_replaced_by(*stored, outcome)) return false;
     stored = std::move(outcome);
     return true;
   }

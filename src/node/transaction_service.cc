@@ -53,7 +53,29 @@ struct NameReading {
   Verdict verdict;
   bool has_old_outcome = false;
   OutcomeCell first_cell;
+  // Keyspace names that another caller's transaction has, and that the request can do without.
+  std::vector<std::string> foreign_names;
 };
+
+// Several transactions may use one keyspace name, so its cell is evidence about `request` only if both have
+// the same first name, or the caller could have sent both.
+void add_keyspace_verdict(const RequestContext& caller, const OutcomeCellId& cell,
+                          const wire::StoredOutcome& outcome, const wire::StoredOutcome& request,
+                          NameReading& reading) {
+  const std::string name = cell.keyspace + '/';
+  const bool has_own_name = request.has_outcome_key() && request.names(0) != name;
+  if (has_own_name && reading.verdict.has_commit()) return;
+  const bool is_foreign = outcome.has_outcome_key() && !may_write_prefix(caller, outcome.names(0));
+  if (is_foreign && has_own_name && get_name_state(outcome) != NameState::kFree)
+    return reading.foreign_names.push_back(name);
+  Verdict verdict = judge_outcome(cell.id, outcome, &request);
+  const bool is_other_name =
+      (has_own_name || outcome.has_outcome_key()) && outcome.names(0) != request.names(0);
+  if (verdict.state == NameState::kCommitted && (is_foreign || (is_other_name && !verdict.answer)))
+    verdict = make_uncertain_verdict(
+        cell.id, outcome, "under another outcome key; if this is another transaction, pass its outcomeKey");
+  reading.verdict = choose_verdict(std::move(reading.verdict), std::move(verdict));
+}
 
 void read_names(const OutcomeBackend& backend, RequestContext context, const std::string& transaction_id,
                 const std::vector<std::string>& names, std::optional<wire::StoredOutcome> request,
@@ -62,7 +84,7 @@ void read_names(const OutcomeBackend& backend, RequestContext context, const std
   ids.reserve(names.size());
   for (const std::string& name : names) ids.push_back(make_name_cell(transaction_id, name));
   backend.read_cells(context, ids,
-                     [ids, request = std::move(request),
+                     [context, names, ids, request = std::move(request),
                       done = std::move(done)](const Result<std::vector<OutcomeCell>>& cells) {
                        if (!cells) return done(tl::unexpected(cells.error()));
                        NameReading reading{.first_cell = cells->empty() ? OutcomeCell() : cells->front()};
@@ -70,10 +92,14 @@ void read_names(const OutcomeBackend& backend, RequestContext context, const std
                          const std::optional<wire::StoredOutcome>& outcome = (*cells)[index].outcome;
                          if (!outcome) continue;
                          reading.has_old_outcome |= is_old_outcome(*outcome);
-                         if (!is_old_outcome(*outcome))
+                         if (is_old_outcome(*outcome)) continue;
+                         if (request && is_keyspace_name(names[index])) {
+                           add_keyspace_verdict(context, ids[index], *outcome, *request, reading);
+                         } else {
                            reading.verdict = choose_verdict(
                                std::move(reading.verdict),
                                judge_outcome(ids[index].id, *outcome, request ? &*request : nullptr));
+                         }
                        }
                        done(std::move(reading));
                      });
@@ -96,7 +122,8 @@ class CommitCall : public std::enable_shared_from_this<CommitCall> {
       permission_ = make_error(
           ErrorCode::kInvalidArgument,
           "outcomeKey is required, because the token may not write the whole of each mutated "
-          "keyspace; set it to a key that the token may write, and send the same one in every resend");
+          "keyspace; set it to a key that the token may write, and send the same one in every resend. A "
+          "client library before 0.3.0 cannot send it, and must be upgraded");
     }
     permission_ && !needs_old_outcomes(backend_.map, request_) ? run_request() : read_outcomes();
   }
@@ -128,6 +155,7 @@ class CommitCall : public std::enable_shared_from_this<CommitCall> {
   }
 
   void add_old_outcomes(NameReading reading) {
+    for (const std::string& name : reading.foreign_names) std::erase(options_.names, name);
     if (reading.verdict.has_commit() ||
         !(reading.has_old_outcome || needs_old_outcomes(backend_.map, request_) ||
           (options_.names.empty() && may_have_old_outcomes(backend_.map))))
@@ -204,12 +232,12 @@ class LookupCall : public std::enable_shared_from_this<LookupCall> {
     cell_ = std::move(reading.first_cell);
     if (verdict_.has_commit() || !(reading.has_old_outcome || may_have_old_outcomes(backend_.map)))
       return add_verdict({});
-    judge_old_outcomes(backend_, context_, request_.transaction_id(), get_key(),
-                       bind_step(&LookupCall::add_verdict));
+    judge_old_outcomes(backend_, context_, request_, bind_step(&LookupCall::add_verdict));
   }
 
   void add_verdict(Verdict verdict) {
     const bool has_old_commit = verdict.has_commit();
+    has_old_verdict_ = verdict.state > verdict_.state;
     verdict_ = choose_verdict(std::move(verdict_), std::move(verdict));
     if (request_.abort_if_absent() && verdict_.state < NameState::kAborted) return store_abort();
     if (!is_by_mutated_key() || has_old_commit) return report_answer();
@@ -270,14 +298,17 @@ class LookupCall : public std::enable_shared_from_this<LookupCall> {
   }
 
   void choose_candidate() {
-    if (!candidates_.empty()) verdict_ = {};
+    // The caller cannot have sent a transaction under a name that it may not write.
+    if (!candidates_.empty() || (!has_old_verdict_ && !may_write_prefix(context_, get_keyspace_key())))
+      verdict_ = {};
     for (auto& [name, candidate] : candidates_)
       verdict_ = choose_verdict(std::move(verdict_), std::move(candidate));
-    if (candidates_.size() > 1 && verdict_.has_commit()) {
-      return done_(make_error(
-          ErrorCode::kFailedPrecondition,
-          "several transactions have transactionId {} and the key {}, and one has committed; pass outcomeKey",
-          quote_text(request_.transaction_id()), quote_text(get_key())));
+    if (verdict_.has_commit() && !candidates_.empty() &&
+        (candidates_.size() > 1 || !may_write_prefix(context_, candidates_.begin()->first))) {
+      return done_(make_error(ErrorCode::kFailedPrecondition,
+                              "a transaction with transactionId {} and the key {} has committed, but may not "
+                              "be yours; pass outcomeKey",
+                              quote_text(request_.transaction_id()), quote_text(get_key())));
     }
     if (verdict_.state != NameState::kFailed || !verdict_.answer->has_outcome_key()) return report_answer();
     // A later attempt may have mutated other keyspaces, and so have left this failure in place.
@@ -298,6 +329,8 @@ class LookupCall : public std::enable_shared_from_this<LookupCall> {
   // The cell of the outcome key, or of the mutated key's keyspace, and the verdict so far.
   OutcomeCell cell_;
   Verdict verdict_;
+  // That verdict is of an outcome from before names.
+  bool has_old_verdict_ = false;
   // By their first name, the transactions that have the mutated key as a mutation or as their outcome key.
   std::map<std::string, Verdict> candidates_;
   int pass_count_ = 0;

@@ -33,7 +33,9 @@ class OldOutcomeTest : public OutcomeModelTest {
       outcome.set_format4_condition_mode(1);
       outcome.mutable_format4_write_prefixes()->Add(old.token.begin(), old.token.end());
       for (int index = 0; old.round > 0 && index < request.conditions_size(); ++index) {
-        const std::string& key = keys.emplace_back(request.conditions(index).key());
+        const std::string& key = request.conditions(index).key();
+        // The rounds of a token for one keyspace were stored only there.
+        if (old.token.size() != 1) keys.push_back(key);
         wire::Format4Helper& helper = *outcome.mutable_format4_helper();
         helper.set_read_keys_hash(helper.read_keys_hash() + XXH3_64bits(key.data(), key.size()));
       }
@@ -47,7 +49,6 @@ class OldOutcomeTest : public OutcomeModelTest {
       cluster.state.cells[{volume, id}] = {version, outcome};
     }
     cluster.get_settings().clear_format5_sample_count();
-    if (old.format < 4) cluster.get_settings().clear_format4_sample_count();
     if (old.format < 3) cluster.get_settings().clear_creation_micros();
     cluster.publish_map();
     return version;
@@ -118,6 +119,16 @@ TEST_F(OldOutcomeTest, RerunWithAnyTokenAndKeyspaceAppliesNothing) {
       EXPECT_TRUE(reply == kChanged || reply == kRefused) << old_key << ' ' << key << ' ' << reply;
     }
   }
+}
+
+TEST_F(OldOutcomeTest, OutcomeKeyInAnotherKeyspaceDoesNotDenyACommit) {
+  commit_before_upgrade(cluster_, make_request("plain", {"north/fee"}));
+  commit_before_upgrade(cluster_, make_run("south/fee"), {.round = 1});
+  for (const char* id : {"plain", "id"}) {
+    for (const bool aborts : {false, true})
+      EXPECT_EQ(describe_reply(cluster_.look_up_name(id, "state/receipt", aborts)), kRefused);
+  }
+  EXPECT_EQ(describe_reply(cluster_.look_up_key("plain", "state/receipt")), kNotFound);
 }
 
 TEST_F(OldOutcomeTest, CommitOfFormat3InAnotherKeyspaceRefusesARerun) {

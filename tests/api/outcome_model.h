@@ -94,7 +94,6 @@ class OutcomeModel {
     update_.set_is_complete(true);
     get_settings().set_cluster_id(identity.id);
     get_settings().set_creation_micros(identity.creation_micros);
-    get_settings().set_format4_sample_count(kTimestampSampleCount);
     get_settings().set_format5_sample_count(kTimestampSampleCount);
     for (const char* name : kKeyspaces) {
       wire::KeyspaceInfo& keyspace = *get_settings().add_keyspaces();

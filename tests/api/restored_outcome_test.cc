@@ -108,6 +108,15 @@ TEST_F(RestoredOutcomeTest, AbortOutlastsRestores) {
   EXPECT_EQ(commit(payment_), kAborted);
 }
 
+TEST_F(RestoredOutcomeTest, RestoredAbortReplacesAFailedAttempt) {
+  ASSERT_EQ(describe_reply(cluster_.look_up_name("payment", "north/", true)), kAborted);
+  ASSERT_EQ(describe_reply(other_.commit(make_stale(payment_))), kFailed);
+  other_.restore_backup(cluster_.create_backup(), "");
+  v1::CommitRequest retry = payment_;
+  retry.set_attempt(1);
+  EXPECT_EQ(describe_reply(other_.commit(retry)), kAborted);
+}
+
 TEST_F(RestoredOutcomeTest, CommitWithManyKeysStoresTheirRange) {
   std::vector<std::string> keys;
   for (int index = 1000; index < 3000; ++index)
@@ -311,15 +320,20 @@ class ResendScenario {
     const auto is_whole = [&](Timestamp version) {
       return count_writes_in_effect(cluster, version) == executions_.at(version).request->mutations_size();
     };
+    // A keyspace name alone does not tell whether a commit with another outcome key is the same transaction.
+    const auto has_other_outcome_key = [&](Timestamp version) {
+      return executions_.at(version).request->outcome_key() != request.outcome_key();
+    };
     if (error.code == ErrorCode::kAlreadyExists) {
       EXPECT_TRUE(std::ranges::any_of(versions, [&](Timestamp version) {
-        return is_whole(version) && executions_.at(version).request != &request;
+        return is_whole(version) && executions_.at(version).request != &request &&
+               !has_other_outcome_key(version);
       }));
       return;
     }
     // Without a partial commit, only an unfinished restore or two commits under one name justify a refusal.
     EXPECT_TRUE(options_.has_concurrent_restores || !std::ranges::all_of(versions, is_whole) ||
-                versions.size() > 1)
+                versions.size() > 1 || std::ranges::any_of(versions, has_other_outcome_key))
         << error.message;
   }
 

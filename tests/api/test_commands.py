@@ -336,9 +336,14 @@ class FullSiteTest(MaintenanceTestCase):
             self.assertRegex(message, r"disk \S+ of volume \d+ is full.*\n.*Run it again")
 
         self.set_disk_capacity(1024, *nodes)
-        self.wait_until_healthy()
+        self.wait_for_status(
+            lambda status: (
+                [row["code"] for row in status["findings"] if row["health"] != "HEALTH_OK"] == ["RESTORE_UNFINISHED"]
+            )
+        )
         self.assertIn("unfinished restore", self.run_command("import input.csv", exit_code=3))
         self.run_command("backup restore backup")
+        self.wait_until_healthy()
         self.run_command("delete north/imported/000")
         self.assertIn("1 written, 599 unchanged", self.run_command("import input.csv"))
 

@@ -254,8 +254,8 @@ class TransactionIdTest(LabTestCase):
         output = self.run_command(f"put north/command a {name} --attempt 1")
         self.assertEqual(self.run_command(show), output)
         self.assertEqual(self.run_command(show.replace("show", "abort"), exit_code=2), output)
-        self.assertIn("never will", self.run_command("transaction abort never --outcome-key north/"))
-        self.assertIn("never will", self.run_command("put north/command b --transaction-id never", exit_code=2))
+        self.assertIn("nothing ever will", self.run_command("transaction abort never --outcome-key north/"))
+        self.assertIn("nothing ever will", self.run_command("put north/command b --transaction-id never", exit_code=2))
         self.assertEqual(self.get_value("north/command"), "a")
 
     def test_options_that_the_command_prints_repeat_its_commit(self) -> None:

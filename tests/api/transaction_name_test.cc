@@ -55,6 +55,42 @@ TEST_F(TransactionNameTest, OfficesThatShareAnIdDoNotAffectEachOther) {
   EXPECT_EQ(cluster_.read_count, 0);
 }
 
+TEST_F(TransactionNameTest, OfficesThatShareAnIdAndAKeyspaceBothCommit) {
+  for (const bool has_equal_mutations : {false, true}) {
+    for (const std::string site : {"north/", "south/"}) {
+      const v1::CommitRequest request =
+          make_helper_request(has_equal_mutations ? "equal" : "other", {site + "a"},
+                              {has_equal_mutations ? "state/sum" : "state/" + site});
+      const Timestamp version = cluster_.commit(request, {site, "state/"}).value().version();
+      EXPECT_EQ(cluster_.commit(request, {site, "state/"}).value().version(), version);
+      EXPECT_EQ(cluster_.commit(request).value().version(), version);
+    }
+  }
+  EXPECT_EQ(commit(make_request("equal", {"state/sum"}), {"south/", "state/"}), kRefused);
+  EXPECT_EQ(cluster_.commit_count, 4);
+}
+
+TEST_F(TransactionNameTest, CommitUnderAnotherOutcomeKeyIsNotCalledTheCallersOwn) {
+  ASSERT_EQ(commit(make_helper_request("helper", {"state/a"}, {"state/a"})), kCommitted);
+  ASSERT_EQ(commit(make_request("plain", {"state/a"})), kCommitted);
+  for (const char* id : {"helper", "plain"}) {
+    v1::CommitRequest other = make_helper_request(id, {"state/b"}, {"state/b"});
+    EXPECT_EQ(commit(other), kRefused);
+    other.clear_uses_keyspace_names();
+    EXPECT_EQ(commit(other), kCommitted);
+  }
+  EXPECT_EQ(cluster_.commit_count, 4);
+}
+
+TEST_F(TransactionNameTest, LookupByKeyDoesNotConfirmATransactionThatTheCallerCannotHaveSent) {
+  const Token office{"north/a/"};
+  ASSERT_EQ(commit(make_request("committed", {"north/depot", "north/a/stock"})), kCommitted);
+  ASSERT_EQ(describe_reply(cluster_.look_up_name("aborted", "north/", true)), kAborted);
+  for (const char* id : {"committed", "aborted"})
+    EXPECT_EQ(describe_reply(cluster_.look_up_key(id, "north/a/fee", office)), kNotFound);
+  EXPECT_EQ(describe_reply(cluster_.look_up_key("committed", "north/a/stock", office)), kRefused);
+}
+
 TEST_F(TransactionNameTest, IdThatEndsInANumberIsLikeAnyOther) {
   ASSERT_EQ(commit(make_stale(make_helper_request("id", {"north/a"}, {"north/a"}))), kFailed);
   EXPECT_EQ(commit(make_request("id.1", {"north/a"})), kCommitted);
@@ -74,7 +110,7 @@ TEST_F(TransactionNameTest, TokenForPartOfAKeyspaceNeedsAnOutcomeKey) {
 TEST_F(TransactionNameTest, PlainCommitAndHelperWithOneIdFindEachOther) {
   ASSERT_EQ(commit(make_helper_request("helper", {"state/license"}, {"north/fee"})), kCommitted);
   EXPECT_EQ(commit(make_request("helper", {"north/fee"})), kCommitted);
-  EXPECT_EQ(commit(make_request("helper", {"north/other"})), kChanged);
+  EXPECT_EQ(commit(make_request("helper", {"north/other"})), kRefused);
   ASSERT_EQ(commit(make_request("plain", {"north/fee"})), kCommitted);
   EXPECT_EQ(commit(make_helper_request("plain", {"state/license"}, {"north/fee"})), kCommitted);
   EXPECT_EQ(cluster_.commit_count, 2);
