@@ -1,10 +1,18 @@
 add_twinstore_library(sim twinstore_node twinstore_controller twinstore_client twinstore_check twinstore_storage)
 
+# blocking_process.cc replaces these functions in its threads.
+file(STRINGS blocking_process.cc wrapper_lines REGEX "__wrap_")
+string(REGEX MATCHALL "__wrap_[A-Za-z0-9_]+" wrappers "${wrapper_lines}")
+list(TRANSFORM wrappers REPLACE "__wrap_" "LINKER:--wrap=")
+target_link_options(twinstore_sim PUBLIC ${wrappers})
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS blocking_process.cc)
+
 foreach(directory cluster replication transaction admission node controller client)
   file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${directory}/*.cc)
   list(APPEND simulated_sources ${sources})
 endforeach()
-list(APPEND simulated_sources ${CMAKE_CURRENT_SOURCE_DIR}/fault_injector.cc ${CMAKE_CURRENT_SOURCE_DIR}/seed.cc)
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+list(APPEND simulated_sources ${sources})
 add_custom_command(OUTPUT probe_names.inc
   COMMAND ${CMAKE_COMMAND} -DOUTPUT=probe_names.inc "-DSOURCES=${simulated_sources}"
           -P ${CMAKE_CURRENT_SOURCE_DIR}/list_probes.cmake

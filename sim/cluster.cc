@@ -185,7 +185,7 @@ std::vector<PeerId> Cluster::list_nodes(std::optional<SiteId> site) const {
   return nodes;
 }
 
-Client& Cluster::add_client(SiteId site, const std::vector<NodeId>& nodes, ClientOptions options) {
+ClientConfig Cluster::make_client_config(SiteId site, const std::vector<NodeId>& nodes) const {
   ClientConfig config{.token = std::string(kAdminToken),
                       .home_site = nodes.empty() ? topology_.site_names[site] : "",
                       .office = fmt::format("office-{}", offices_.size() + 1)};
@@ -193,6 +193,11 @@ Client& Cluster::add_client(SiteId site, const std::vector<NodeId>& nodes, Clien
     if (!nodes.empty() && std::ranges::count(nodes, node.id) == 0) continue;
     config.sites[topology_.site_names[node.site]].push_back(make_origin(node));
   }
+  return config;
+}
+
+Client& Cluster::add_client(SiteId site, const std::vector<NodeId>& nodes, ClientOptions options) {
+  const ClientConfig config = make_client_config(site, nodes);
   options.route_to_owners &= nodes.empty();
   Office& office = *offices_.emplace_back(new Office{.machine = {world_, 0, config.office, site}});
   office.machine.start_process();

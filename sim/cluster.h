@@ -77,6 +77,8 @@ class Cluster {
   // A client with an admin token, in an office near `site`. It contacts only `nodes`, or all if that is
   // empty. It is valid for the cluster's lifetime.
   Client& add_client(SiteId site, const std::vector<NodeId>& nodes = {}, ClientOptions options = {});
+  // The configuration of such a client.
+  [[nodiscard]] ClientConfig make_client_config(SiteId site, const std::vector<NodeId>& nodes = {}) const;
 
   // These have no effect on a process that is already in the requested state.
   void start(PeerId peer);

@@ -30,6 +30,8 @@ struct DiskOptions {
   double partial_sync_probability = 0;
   // Caps the size of scans that are limited by bytes, so that a snapshot has many chunks.
   size_t max_page_bytes = SIZE_MAX;
+  // If set, reads and scans of two disks in three omit the cells that have expired.
+  bool drops_expired_cells = false;
 };
 
 // Sees what the nodes write.

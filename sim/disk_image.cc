@@ -67,12 +67,13 @@ CellValue CellTable::read(CellSpace space, std::string_view key) const {
   return found == cells.end() ? std::nullopt : CellValue(found->second);
 }
 
-CellPage CellTable::scan(const CellScan& scan) const {
+CellPage CellTable::scan(const CellScan& scan, const CellFilter& is_omitted) const {
   const Cells& cells = get_cells(scan.space);
   CellPage page;
   size_t bytes = 0;
   for (auto cell = cells.lower_bound(scan.start_key);
        cell != cells.end() && (scan.end_key.empty() || cell->first < scan.end_key); ++cell) {
+    if (is_omitted && is_omitted(cell->first, cell->second)) continue;
     page.cells.emplace_back(*cell);
     bytes += cell->first.size() + cell->second.size();
     if (bytes >= scan.max_bytes || page.cells.size() >= scan.max_count) return page;

@@ -29,6 +29,8 @@ struct VolumeRemoval {
 };
 using CellWrite = std::variant<StoreBatch, VolumeRemoval>;
 
+using CellFilter = std::function<bool(std::string_view key, std::string_view value)>;
+
 // The cells of one disk. A copy shares each volume's data until either side changes it.
 class CellTable : public StoreSnapshot {
  public:
@@ -43,7 +45,7 @@ class CellTable : public StoreSnapshot {
   // Empty if the space does not exist.
   [[nodiscard]] const Cells& get_cells(CellSpace space) const;
   [[nodiscard]] CellValue read(CellSpace space, std::string_view key) const;
-  [[nodiscard]] CellPage scan(const CellScan& scan) const;
+  [[nodiscard]] CellPage scan(const CellScan& scan, const CellFilter& is_omitted = nullptr) const;
 
  private:
   VolumeCells& edit_volume(VolumeId id);

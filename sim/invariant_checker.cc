@@ -8,6 +8,8 @@
 #include "common/stored_message.h"
 #include "replication/entry_body.h"
 #include "transaction/command_codec.h"
+#include "transaction/record_cell.h"
+#include "transaction/record_operation.h"
 
 namespace twinstore::sim {
 namespace {
@@ -15,6 +17,19 @@ namespace {
 constexpr Duration kSampleInterval = 100ms;
 // An undecided attempt asks its commit log more often than this.
 constexpr Duration kMaxQueryInterval = 600ms;
+
+v1::Mutation make_mutation(const RecordOperation& operation) {
+  v1::Mutation mutation;
+  mutation.set_key(std::string(operation.key));
+  if (operation.is_add()) {
+    mutation.mutable_add()->set_delta(operation.delta);
+  } else if (operation.kind == RecordOperation::Kind::kPut) {
+    *mutation.mutable_put() = decode_record(make_cell(1, operation.value)).value();
+  } else {
+    mutation.mutable_delete_();
+  }
+  return mutation;
+}
 
 }  // namespace
 
@@ -48,7 +63,9 @@ void InvariantChecker::index_entry(VolumeId volume, const LogEntry& entry) {
   visit_commands(body.command, [&](CommandKind kind, std::string_view message) {
     if (kind == CommandKind::kRecord) {
       const auto record = parse_stored<wire::CommitRecord>(message);
-      records_[{volume, record.timestamp()}] = {position, record};
+      LoggedRecord& logged = records_[{volume, record.timestamp()}];
+      const bool is_repeated = logged.record.attempt_id() == record.attempt_id();
+      logged = {position, record, is_repeated ? logged.time : world_.now()};
       discarded_records_.erase({volume, record.timestamp()});
       transaction_records_[record.transaction_id()].emplace(volume, record.timestamp());
     } else if (kind == CommandKind::kCommit) {
@@ -174,6 +191,21 @@ void InvariantChecker::check_acknowledgement(const std::string& transaction_id,
       "durability: transaction {} was acknowledged with {}, but is not synced that widely on the committed "
       "branch",
       transaction_id, v1::Durability_Name(response.durability()));
+}
+
+std::vector<LoggedCommit> InvariantChecker::list_commits() const {
+  std::vector<LoggedCommit> commits;
+  for (const auto& [id, logged] : records_) {
+    if (discarded_records_.contains(id) || !volumes_.at(id.first).history.can_commit(logged.position)) continue;
+    LoggedCommit& commit = commits.emplace_back(logged.time, id.second, logged.record.transaction_id());
+    for (const wire::CommitRecord::Part& part : logged.record.parts()) {
+      for (const RecordOperation& operation : decode_operations(part.mutations()))
+        commit.mutations.push_back(make_mutation(operation));
+    }
+  }
+  std::ranges::stable_sort(commits, {},
+                           [](const LoggedCommit& commit) { return std::pair(commit.time, commit.version); });
+  return commits;
 }
 
 std::optional<VolumeId> InvariantChecker::find_volume_with_undecided_attempt() const {

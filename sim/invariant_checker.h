@@ -13,6 +13,15 @@
 
 namespace twinstore::sim {
 
+// A record of a commit log.
+struct LoggedCommit {
+  // When the first disk synced it. The transaction holds all its locks then.
+  Time time;
+  Timestamp version = 0;
+  std::string transaction_id;
+  std::vector<v1::Mutation> mutations;
+};
+
 // Compares what the processes claim with what the disks really hold, and reports differences to the world.
 // docs/simulation.md lists the checks.
 class InvariantChecker : public DiskObserver {
@@ -32,6 +41,8 @@ class InvariantChecker : public DiskObserver {
   // `status` may count only copies that were really usable at some time since `evidence_time`.
   void check_status(const v1::GetStatusResponse& status, Time evidence_time);
 
+  // The records that have committed or still may, in the order of their times.
+  [[nodiscard]] std::vector<LoggedCommit> list_commits() const;
   // One whose owner has recently asked a commit log for a decision.
   [[nodiscard]] std::optional<VolumeId> find_volume_with_undecided_attempt() const;
 
@@ -63,6 +74,7 @@ class InvariantChecker : public DiskObserver {
   struct LoggedRecord {
     LogPosition position;
     wire::CommitRecord record;
+    Time time{};
   };
 
   void index_entry(VolumeId volume, const LogEntry& entry);

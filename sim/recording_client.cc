@@ -1,5 +1,7 @@
 #include "sim/recording_client.h"
 
+#include "sim/exactly_once_model.h"
+
 namespace twinstore::sim {
 namespace {
 
@@ -82,7 +84,10 @@ void RecordingClient::scan_pages(v1::ScanRequest request, CallOptions options, v
                                  Completion<v1::ScanResponse> done) {
   client_.scan(request, options, [=, this](Result<v1::ScanResponse> page) mutable {
     if (!page) return done(std::move(page));
-    pages.mutable_records()->MergeFrom(page->records());
+    for (const v1::Record& record : page->records()) {
+      // The history lacks the writes of that workload.
+      if (record.key().find(kExactlyOnceKeyMarker) == std::string::npos) *pages.add_records() = record;
+    }
     if (page->next_page_token().empty()) return done(std::move(pages));
     request.set_page_token(page->next_page_token());
     scan_pages(std::move(request), options, std::move(pages), std::move(done));

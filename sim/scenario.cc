@@ -122,11 +122,15 @@ void Scenario::heal_cluster() {
   if (!operator_) operator_.emplace(cluster_);
 }
 
+void Scenario::require_redundancy() {
+  require_by_polling(
+      "redundancy was not restored", [&] { return cluster_.is_fully_redundant(); }, kRecoveryTimeout);
+}
+
 void Scenario::require_recovery() {
   heal_cluster();
   require_progress(kRecoveryTimeout);
-  require_by_polling(
-      "redundancy was not restored", [&] { return cluster_.is_fully_redundant(); }, kRecoveryTimeout);
+  require_redundancy();
   require_progress(kFailoverTimeout, v1::DURABILITY_TWO_SITES);
   require_by_polling(
       "status is not HEALTH_OK",

@@ -53,6 +53,7 @@ class Scenario {
   void advance_epochs(Epoch epoch_count);
   // Heals every fault, and starts a LossOperator.
   void heal_cluster();
+  void require_redundancy();
   // Calls heal_cluster(). Requires progress, full redundancy, HEALTH_OK and identical replicas.
   void require_recovery();
   // Reads every written key, and runs the history checker.

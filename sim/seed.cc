@@ -4,12 +4,16 @@
 
 #include "common/check.h"
 #include "replication/lineage.h"
+#include "sim/exactly_once_workload.h"
 #include "sim/fault_injector.h"
 #include "sim/scenario.h"
 #include "sim/workload.h"
 
 namespace twinstore::sim {
 namespace {
+
+// With this sample interval, outcomes expire after about 5 s.
+constexpr Duration kShortHour = 200ms;
 
 ClusterOptions draw_cluster_options(Random& random) {
   ClusterOptions options{.seed = random.generate(),
@@ -55,6 +59,15 @@ WorkloadOptions draw_workload_options(Random& random) {
                           .get_transaction_weight = draw_weight(),
                           .scan_weight = random.choose({0, 1})};
   options.max_think_time = options.client_count * random.choose<Duration>({5ms, 20ms, 20ms, 50ms});
+  return options;
+}
+
+ExactlyOnceOptions draw_exactly_once_options(Random& random, bool is_only_workload) {
+  ExactlyOnceOptions options{.caller_count = random.choose({2, 3, 5}),
+                             .max_think_time = random.choose<Duration>({50ms, 150ms}),
+                             .duplicate_probability = random.choose({0.0, 0.05, 0.3}),
+                             .restores_all_keys = is_only_workload};
+  if (random.draw_chance(0.8)) options.restore_interval = random.choose<Duration>({700ms, 2s});
   return options;
 }
 
@@ -108,25 +121,41 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   Random random(seed);
   ClusterOptions options = draw_cluster_options(random);
   options.trace_level = trace_level;
+  // The history checker cannot follow a restore of its keys, or a resend after its outcome has expired.
+  const bool has_only_exactly_once = seed % 10 == 0;
+  const bool has_exactly_once = has_only_exactly_once || seed % 5 == 2;
+  if (seed % 20 == 0) {
+    options.timestamp_sample_interval = kShortHour;
+    options.disk.drops_expired_cells = true;
+  }
   Scenario scenario(options);
   Cluster& cluster = scenario.get_cluster();
   World& world = scenario.get_world();
   world.trace("per site: {} nodes of {} disks, {} disk groups, {} copies", options.nodes_per_site,
               options.disks_per_node, options.groups_per_site, options.copies_per_site);
 
-  Workload workload(cluster, scenario.get_history(), draw_workload_options(random));
+  std::optional<ExactlyOnceWorkload> exactly_once;
+  if (has_exactly_once) exactly_once.emplace(scenario, draw_exactly_once_options(random, has_only_exactly_once));
+  std::optional<Workload> workload;
+  if (!has_only_exactly_once) workload.emplace(cluster, scenario.get_history(), draw_workload_options(random));
   FaultInjector injector(cluster, draw_fault_options(random));
   world.run_for(random.choose<Duration>({4s, 7s, 7s, 14s}));
   injector.stop();
   scenario.heal_cluster();
   // Recovery starts under load.
   world.run_for(1s);
-  workload.stop();
+  if (workload) workload->stop();
+  if (exactly_once) exactly_once->stop();
   if (injector.may_have_lost_data() &&
       !world.run_until([&] { return cluster.is_fully_redundant(); }, kFailoverTimeout)) {
     TWINSTORE_PROBE("sim.volumes_wait_for_a_destroyed_site");
     scenario.require_valid_answers();
   } else {
+    if (exactly_once) {
+      // An unfinished restore refuses the commits with which require_recovery() tests progress.
+      scenario.require_redundancy();
+      exactly_once->require_final_answers();
+    }
     scenario.require_recovery();
     if (!world.get_violation() && random.draw_chance(0.25)) {
       inject_lasting_fault(cluster, random);
@@ -136,6 +165,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
     }
     scenario.require_valid_history();
   }
+  if (exactly_once) exactly_once->check_model();
 
   const auto is_committed = [](const Operation& operation) {
     return operation.kind == Operation::Kind::kCommit && operation.outcome == Operation::Outcome::kSucceeded;

@@ -273,12 +273,22 @@ void SimulatedStore::schedule_background_flush() {
   });
 }
 
+bool SimulatedStore::is_dropped(std::string_view key, std::string_view value) const {
+  return options_.drops_expired_cells && disk_.id_ % 3 != 0 && key.starts_with(kExpiringKeyPrefix) &&
+         ByteReader(value).read_integer<uint64_t>() < disk_.expiry_timestamp_;
+}
+
+CellValue SimulatedStore::read_cell(CellSpace space, std::string_view key) const {
+  CellValue value = visible_cells_.read(space, key);
+  return value && is_dropped(key, *value) ? std::nullopt : value;
+}
+
 bool SimulatedStore::try_read(CellSpace space, std::string_view key, CellValue& value) {
   if (error_ || random_.draw_chance(options_.cache_miss_probability)) {
     value = "unspecified";
     return false;
   }
-  value = visible_cells_.read(space, key);
+  value = read_cell(space, key);
   return true;
 }
 
@@ -288,7 +298,7 @@ void SimulatedStore::read(CellSpace space, std::string key, WorkClass work_class
     return run_io(options_.background_read_delay,
                   [this, space, key, done] { read(space, key, WorkClass::kCounter, done); });
   }
-  run_read([this, space, key = std::move(key)] { return visible_cells_.read(space, key); }, std::move(done));
+  run_read([this, space, key = std::move(key)] { return read_cell(space, key); }, std::move(done));
 }
 
 bool SimulatedStore::try_read_head(CellSpace space, std::string_view key, std::optional<CellHead>& head) {
@@ -312,7 +322,8 @@ void SimulatedStore::scan(CellScan scan, WorkClass work_class, std::function<voi
   if (scan.max_bytes != SIZE_MAX) scan.max_bytes = std::min(scan.max_bytes, options_.max_page_bytes);
   run_read(
       [this, scan = std::move(scan)] {
-        return (scan.snapshot ? static_cast<const CellTable&>(*scan.snapshot) : visible_cells_).scan(scan);
+        const auto& cells = scan.snapshot ? static_cast<const CellTable&>(*scan.snapshot) : visible_cells_;
+        return cells.scan(scan, std::bind_front(&SimulatedStore::is_dropped, this));
       },
       std::move(done));
 }

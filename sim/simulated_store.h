@@ -85,6 +85,8 @@ class SimulatedStore final : public DiskStore {
   void persist_cell_writes(size_t count);
   void trim_logs();
   void schedule_background_flush();
+  [[nodiscard]] bool is_dropped(std::string_view key, std::string_view value) const;
+  [[nodiscard]] CellValue read_cell(CellSpace space, std::string_view key) const;
 
   IngestResult persist_chunks(CellSpace space, Ingestion& ingestion);
   IngestResult add_chunk(CellSpace space, Ingestion& ingestion, std::string_view chunk);

@@ -30,9 +30,14 @@ Result<std::unique_ptr<BlockingClient>> BlockingClient::create(ClientConfig conf
   return std::unique_ptr<BlockingClient>(new BlockingClient(std::move(state)));
 }
 
-BlockingClient::BlockingClient(std::unique_ptr<State> state) : state_(std::move(state)) {}
+BlockingClient::BlockingClient(std::unique_ptr<State> state)
+    : state_(std::move(state)), client_(*state_->client), node_affinity_(state_->node_affinity) {}
+
+BlockingClient::BlockingClient(Client& client)
+    : client_(client), node_affinity_(client.get_runtime().generate_random()) {}
 
 BlockingClient::~BlockingClient() {
+  if (!state_) return;
   if (state_->process_id != getpid()) {
     // A forked child has no thread to join, and shares its epoll instance and sockets with the parent.
     std::ignore = state_.release();
@@ -43,12 +48,12 @@ BlockingClient::~BlockingClient() {
 }
 
 Result<> BlockingClient::post(std::function<void(Client&)> task) {
-  if (state_->process_id != getpid()) {
+  if (state_ && state_->process_id != getpid()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "this BlockingClient belongs to process {}; create another after fork()",
                       state_->process_id);
   }
-  state_->loop.post([this, task = std::move(task)] { task(*state_->client); });
+  client_.get_runtime().post([this, task = std::move(task)] { task(client_); });
   return {};
 }
 
@@ -95,7 +100,7 @@ Result<> BlockingClient::scan(v1::ScanRequest request,
 Result<v1::ScanResponse> BlockingClient::scan_bulk_page(v1::ScanRequest request, CallOptions options,
                                                         const Task& on_busy) {
   request.set_limit(kBulkPageRecordCount);
-  if (!options.node_affinity) options.node_affinity = state_->node_affinity;
+  if (!options.node_affinity) options.node_affinity = node_affinity_;
   return scan_page(request, options, [&](const Error&) {
     on_busy();
     return true;

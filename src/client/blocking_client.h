@@ -23,6 +23,8 @@ class BlockingClient {
   static constexpr Duration kReleaseTimeout = std::chrono::seconds(1);
 
   static Result<std::unique_ptr<BlockingClient>> create(ClientConfig config, ClientOptions options = {});
+  // For the simulator: uses `client`, whose event loop the caller runs.
+  explicit BlockingClient(Client& client);
   ~BlockingClient();
 
   Result<v1::GetResponse> get(const v1::GetRequest& request, CallOptions options = {});
@@ -89,7 +91,10 @@ class BlockingClient {
     return future.get();
   }
 
+  // Null if the caller runs the event loop.
   std::unique_ptr<State> state_;
+  Client& client_;
+  const uint32_t node_affinity_;
 };
 
 }  // namespace twinstore
