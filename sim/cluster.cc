@@ -135,6 +135,7 @@ Cluster::Cluster(ClusterOptions options)
         machines_.try_emplace(process->id, world_, process->id, process->name, process->site).first->second;
     hosts_[process->id] = std::make_unique<Host>(*this, machine);
     if (is_controller(process->id)) controllers.push_back(&machine);
+    if (!is_controller(process->id) && options_.cpu) machine.set_cpu_costs(*options_.cpu);
   }
   metadata_ = std::make_unique<MetadataCluster>(world_, network_, controllers);
   checker_ = std::make_unique<InvariantChecker>(world_, get_map(), disks_);

@@ -40,6 +40,8 @@ struct ClusterOptions {
   Duration timestamp_sample_interval = kTimestampSampleInterval;
   NetworkOptions network;
   DiskOptions disk;
+  // Of the nodes. Absent: computation takes no time.
+  std::optional<CpuCosts> cpu;
   TraceLevel trace_level = TraceLevel::kOff;
 };
 

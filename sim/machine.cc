@@ -24,6 +24,7 @@ void Machine::start_process() {
   is_up_ = true;
   running_since_ = world_.now();
   state_at_start_ = durable_state_;
+  if (cpu_costs_) cpu_.emplace(world_, *this);
 }
 
 void Machine::stop_process() {
@@ -31,6 +32,7 @@ void Machine::stop_process() {
   is_up_ = false;
   is_paused_ = false;
   deferred_tasks_.clear();
+  cpu_.reset();
   const size_t kept_count = world_.get_random().draw_index(unsynced_states_.size() + 1);
   if (kept_count > 0) durable_state_ = unsynced_states_[kept_count - 1];
   unsynced_states_.clear();
@@ -41,7 +43,7 @@ void Machine::pause() { is_paused_ = is_up_; }
 void Machine::resume() {
   if (!std::exchange(is_paused_, false)) return;
   running_since_ = world_.now();
-  for (Task& task : std::exchange(deferred_tasks_, {})) post(std::move(task));
+  for (Task& task : std::exchange(deferred_tasks_, {})) world_.schedule_on(*this, 0ns, std::move(task));
 }
 
 void Machine::reboot() {
@@ -68,6 +70,33 @@ void Machine::run_task(Task task) {
   } else if (is_up_) {
     task();
   }
+}
+
+void Machine::charge_sending(size_t bytes) {
+  if (cpu_) cpu_->charge(cpu_costs_->message + cpu_costs_->get_size_cost(bytes));
+}
+
+void Machine::handle_message(size_t bytes, Task task) {
+  cpu_ ? handle_input(cpu_costs_->message + cpu_costs_->get_size_cost(bytes), std::move(task)) : task();
+}
+
+void Machine::handle_request(size_t bytes, Task task) {
+  cpu_ ? handle_input(cpu_costs_->request + cpu_costs_->get_size_cost(bytes), std::move(task)) : task();
+}
+
+void Machine::handle_input(Duration cost, Task task) {
+  cpu_->post_input([this, cost, task = std::move(task)] {
+    cpu_->charge(cost);
+    task();
+  });
+}
+
+void Machine::post(Task task) {
+  cpu_ ? cpu_->post(std::move(task)) : world_.schedule_on(*this, 0ns, std::move(task));
+}
+
+void Machine::post_background(WorkClass work_class, Task task) {
+  cpu_ ? cpu_->post_background(work_class, std::move(task)) : post(std::move(task));
 }
 
 Time Machine::now() const {

@@ -7,6 +7,7 @@
 #include "common/ids.h"
 #include "common/runtime.h"
 #include "common/state_file.h"
+#include "sim/cpu.h"
 #include "sim/world.h"
 
 namespace twinstore::sim {
@@ -40,19 +41,30 @@ class Machine final : public Runtime, public StateFile {
   void set_clock_drift(double drift);
   void set_wall_clock_skew(Duration skew) { wall_clock_skew_ = skew; }
 
+  // From the next process on, computation takes time.
+  void set_cpu_costs(CpuCosts costs) { cpu_costs_ = costs; }
+
   // Runs `task` now, or after the pause.
   void run_task(Task task);
+  // These charge the CPU. Input waits for its turn.
+  void charge_sending(size_t bytes);
+  void handle_message(size_t bytes, Task task);
+  void handle_request(size_t bytes, Task task);
 
   [[nodiscard]] Time now() const override;
   [[nodiscard]] uint64_t get_wall_micros() const override;
   uint64_t generate_random() override { return world_.get_random().generate(); }
-  void post(Task task) override { world_.schedule_on(*this, 0ns, std::move(task)); }
+  void post(Task task) override;
+  void post_background(WorkClass work_class, Task task) override;
+  [[nodiscard]] LoopLoad get_load() const override { return cpu_ ? cpu_->get_load() : LoopLoad(); }
   void schedule(Duration delay, Task task) override;
 
   [[nodiscard]] std::string load() const override { return state_at_start_; }
   void store(std::string value) override;
 
  private:
+  void handle_input(Duration cost, Task task);
+
   World& world_;
   const PeerId id_;
   const std::string name_;
@@ -63,6 +75,9 @@ class Machine final : public Runtime, public StateFile {
   uint64_t process_number_ = 0;
   Time running_since_{};
   std::vector<Task> deferred_tasks_;
+  std::optional<CpuCosts> cpu_costs_;
+  // Absent while computation takes no time.
+  std::optional<Cpu> cpu_;
 
   // The monotonic clock read `clock_origin_` at true time `true_origin_`.
   Time clock_origin_{};

@@ -28,10 +28,18 @@ class Network::Endpoint : public Transport {
   void send(PeerId peer, Lane lane, wire::PeerMessage message) override {
     if (peer != machine.get_id() && !lanes.contains(peer)) return;
     accepted_bytes_[{peer, lane}] += message.ByteSizeLong();
+    if (peer != machine.get_id() && lane != Lane::kControl) machine.charge_sending(message.GetCachedSize());
     network_.send({machine.get_id(), peer, lane, std::move(message), network_.world_.now()});
   }
 
   [[nodiscard]] size_t get_queued_bytes(PeerId peer, Lane lane) const override {
+    const Duration buffer = network_.options_.link_buffer;
+    return get_buffered_bytes(peer, lane) +
+           (buffer == Duration::max() ? 0 : get_transmitted_bytes(peer, lane, network_.world_.now() + buffer));
+  }
+
+  // Those that a buffering fault holds.
+  [[nodiscard]] size_t get_buffered_bytes(PeerId peer, Lane lane) const {
     size_t bytes = 0;
     for (const auto& [id, active] : network_.faults_) {
       for (const Packet& packet : active.buffered) {
@@ -48,10 +56,15 @@ class Network::Endpoint : public Transport {
   }
 
   [[nodiscard]] size_t get_unacknowledged_bytes(PeerId peer, Lane lane) const override {
-    size_t bytes = get_queued_bytes(peer, lane);
+    return get_buffered_bytes(peer, lane) + get_transmitted_bytes(peer, lane, network_.world_.now());
+  }
+
+  // Those of the messages that arrive after `time`.
+  [[nodiscard]] size_t get_transmitted_bytes(PeerId peer, Lane lane, Time time) const {
+    size_t bytes = 0;
     if (const auto found = transmissions_.find({peer, lane}); found != transmissions_.end()) {
       for (const auto& [arrival_time, size] : found->second) {
-        if (arrival_time > network_.world_.now()) bytes += size;
+        if (arrival_time > time) bytes += size;
       }
     }
     return bytes;
@@ -221,6 +234,8 @@ Duration Network::reserve_link(const Packet& packet) {
 void Network::schedule_delivery(Packet packet, Duration delay) {
   Endpoint& target = *endpoints_.at(packet.receiver);
   const bool is_loopback = packet.sender == packet.receiver;
+  const bool is_control = packet.lane == Lane::kControl;
+  const size_t bytes = packet.message.GetCachedSize();
   Task deliver = [this, &target, packet = std::move(packet)]() mutable {
     trace_packet("received", packet);
     if (packet.lane == Lane::kControl && world_.now() - packet.send_time > kMaxUsualDelay) {
@@ -229,7 +244,9 @@ void Network::schedule_delivery(Packet packet, Duration delay) {
     target.handler->handle_message(packet.sender, packet.message);
   };
   if (is_loopback) return target.machine.post(std::move(deliver));
-  world_.schedule_on_any_process(target.machine, delay, std::move(deliver));
+  world_.schedule_on_any_process(target.machine, delay, [=, &target, deliver = std::move(deliver)]() mutable {
+    is_control ? deliver() : target.machine.handle_message(bytes, std::move(deliver));
+  });
 }
 
 void Network::trace_packet(const char* action, const Packet& packet) const {
