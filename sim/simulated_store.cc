@@ -119,7 +119,8 @@ void SimulatedStore::add_log_write(LogWrite write) {
   log_writes_.push_back(std::move(write));
   if (sync_start_time_) return;
   sync_start_time_ = world_.now();
-  disk_.machine_.post(lifetime_.bind([this] { start_sync(); }));
+  // The disk has its own thread, so a busy event loop does not stall it.
+  world_.schedule_on(disk_.machine_, 0ns, lifetime_.bind([this] { start_sync(); }));
 }
 
 void SimulatedStore::start_sync() {
