@@ -1,6 +1,8 @@
 """The Python client's retry rules, against a mock connection pool."""
 
+import inspect
 import pickle
+import re
 import threading
 import time
 import unittest
@@ -100,15 +102,22 @@ class RetryTest(unittest.TestCase):
 
     def test_rerun_with_the_id_of_the_error_repeats_the_request(self) -> None:
         for transaction_id in (None, "receipt"):
-            self.send_request.side_effect = [{"records": []}, *[TwinstoreError("internal", "")] * 2]
+            self.send_request.side_effect = [{"records": []}, TwinstoreError("internal", "")] * 2
             bodies = []
             rerun_id = transaction_id
             for _ in range(2):
                 with self.assertRaises(TwinstoreError) as raised:
-                    self.client.run_transaction([], lambda _: [Add("north/sum", 1)], transaction_id=rerun_id)
+                    self.client.run_transaction(["north/a"], lambda _: [Add("north/sum", 1)], transaction_id=rerun_id)
+                self.assertEqual(raised.exception.outcome_key, "north/a")
                 rerun_id = raised.exception.transaction_id
                 bodies.append(self.send_request.call_args.args[3])
             self.assertEqual(bodies[0], bodies[1])
+
+    def test_refusal_after_an_unanswered_abort_is_unknown(self) -> None:
+        self.send_request.side_effect = [TwinstoreError("unknown", ""), TwinstoreError("unauthenticated", "")]
+        with self.assertRaises(TwinstoreError) as raised:
+            self.client.abort_transaction("receipt", "north/a")
+        self.assertTrue(raised.exception.is_outcome_unknown)
 
     def test_feed_lengthens_its_timeout_until_a_page_arrives(self) -> None:
         page = {"changes": [], "nextToken": "next", "startVersion": 0, "completeVersion": 0, "isCaughtUp": True}
@@ -173,6 +182,44 @@ class RetryTest(unittest.TestCase):
         self.assertEqual(south_urls[::2], ["https://added"] * 2)
         # A URL that the routes lack may be a load balancer, so it remains a fallback.
         self.assertIn(south_urls[1], removed_urls)
+
+
+class ArgumentTypeTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.call_method = self.enterContext(mock.patch("twinstore.client.Dispatcher"))().call_method
+        self.client = Client(CONFIG)
+
+    def test_every_parameter_of_every_method_is_checked(self) -> None:
+        for method_name, method in inspect.getmembers(self.client, inspect.ismethod):
+            if method_name == "__init__" or not method_name.startswith("_"):
+                for name in [*inspect.signature(method).parameters, "unknown_option"]:
+                    with self.subTest(method_name, parameter=name), self.assertRaises(TypeError) as raised:
+                        method(**{name: object()})
+                    self.assertRegex(
+                        str(raised.exception), f"^{name} has type object|keyword argument 'unknown_option'"
+                    )
+        self.call_method.assert_not_called()
+
+    def test_error_names_the_nested_value(self) -> None:
+        client = self.client
+        for call, message in (
+            (lambda: client.scan(None), "prefix has type NoneType; expected str"),
+            (lambda: client.search(limit=True), "limit has type bool; expected int"),
+            (lambda: client.get("north/a"), "keys has type str; expected Iterable"),
+            (lambda: client.get(key for key in ["north/a", b"north/b"]), "keys[1] has type bytes; expected str"),
+            (lambda: client.commit([Add("north/a", 1.5)]), "mutations[0].delta has type float; expected int"),
+            (lambda: client.commit([], {"north/a": None}), "conditions['north/a'] has type NoneType; expected int"),
+            (lambda: client.commit([], transaction_id=0), "transaction_id has type int; expected str or None"),
+            (lambda: Client(replace(CONFIG, sites={"north": "https://north"})), "config.sites['north'] has type str"),
+            (lambda: Client(CONFIG, priority="low"), "expected 'counter' or 'batch' or 'report' or None"),
+        ):
+            with self.assertRaisesRegex(TypeError, re.escape(message)):
+                call()
+        self.call_method.assert_not_called()
+
+    def test_iterator_is_not_consumed_by_the_check(self) -> None:
+        self.client.get(iter(["north/a"]))
+        self.assertEqual(self.call_method.call_args.args[1], {"keys": ["north/a"]})
 
 
 class ResponseTest(unittest.TestCase):
