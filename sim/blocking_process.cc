@@ -1,6 +1,6 @@
 #include "sim/blocking_process.h"
 
-#include <semaphore.h>
+#include <ucontext.h>
 
 #include <condition_variable>
 #include <mutex>
@@ -12,89 +12,85 @@
 namespace twinstore::sim {
 namespace {
 
-// A thread of a BlockingProcess. It runs only while the simulation's thread waits in resume().
-class SimulatedThread {
- public:
-  explicit SimulatedThread(Machine& machine) : machine(machine) {
-    sem_init(&resumed_, 0, 0);
-    sem_init(&suspended_, 0, 0);
-  }
+constexpr size_t kStackBytes = 512 << 10;
 
-  // Call from the simulation's thread.
-  void resume() {
-    sem_post(&resumed_);
-    wait_for_semaphore(suspended_);
-  }
-  // Call these from this thread.
-  void wait_for_resume() { wait_for_semaphore(resumed_); }
-  void resume_simulation() { sem_post(&suspended_); }
-
-  Machine& machine;
-  std::thread::id id;
+// A thread of a BlockingProcess. It runs on the simulation's thread, with a stack of its own.
+struct Fiber {
+  Machine* machine = nullptr;
+  Task body;
+  std::unique_ptr<char[]> stack = std::make_unique_for_overwrite<char[]>(kStackBytes);
+  ucontext_t context{};
+  // What it waits for. Null also while it sleeps.
+  const void* wait_address = nullptr;
   // Identifies the current wait, so that an earlier wait's timeout has no effect.
   uint64_t wait_count = 0;
-
- private:
-  static void wait_for_semaphore(sem_t& semaphore) {
-    while (sem_wait(&semaphore) != 0) {}
-  }
-
-  sem_t resumed_{};
-  sem_t suspended_{};
+  bool has_ended = false;
 };
-using ThreadPointer = std::shared_ptr<SimulatedThread>;
+using FiberPointer = std::shared_ptr<Fiber>;
 
-struct Waiter {
-  const void* address;
-  ThreadPointer thread;
-};
-
+// One for each thread, because a test program also has threads outside the simulation.
 struct Scheduler {
-  // Guards `waiters`, because threads outside the simulation call wake_threads() too.
-  std::mutex mutex;
-  std::vector<Waiter> waiters;
-  // Those that have not ended.
-  std::set<ThreadPointer> threads;
+  // Those that have neither ended nor crashed, in the order of their start.
+  std::vector<FiberPointer> fibers;
+  // Their stacks refer to memory that is never freed.
+  std::vector<FiberPointer> crashed_fibers;
+  FiberPointer current_fiber;
+  ucontext_t simulation_context{};
   std::set<const void*> running_once_flags;
 };
+// Null until the thread's first BlockingProcess. It is never destroyed.
+thread_local Scheduler* scheduler = nullptr;
 
-Scheduler& get_scheduler() {
-  // Never destroyed, because the threads of a crashed process still refer to it at exit.
-  static auto* const kScheduler = new Scheduler();
-  return *kScheduler;
+Machine* get_current_machine() {
+  return scheduler != nullptr && scheduler->current_fiber ? scheduler->current_fiber->machine : nullptr;
 }
 
-// Null outside a simulated thread.
-thread_local const ThreadPointer* current_thread = nullptr;
+// Returns a task that continues the fiber, unless its current wait has ended by then.
+Task make_resume_task(const FiberPointer& fiber) {
+  return [fiber, wait_count = fiber->wait_count] {
+    if (fiber->wait_count != wait_count) return;
+    ++fiber->wait_count;
+    fiber->wait_address = nullptr;
+    scheduler->current_fiber = fiber;
+    swapcontext(&scheduler->simulation_context, &fiber->context);
+    scheduler->current_fiber = nullptr;
+    if (fiber->has_ended) fiber->stack.reset();
+  };
+}
 
-// Blocks the current thread until wake_threads(address) or the timeout. It may also return earlier.
+// Blocks the current fiber until wake_fibers(address) or the timeout.
 void wait_on_address(const void* address, std::optional<Duration> timeout = std::nullopt) {
-  const ThreadPointer& thread = *current_thread;
-  Scheduler& scheduler = get_scheduler();
-  if (timeout) {
-    thread->machine.schedule(*timeout, [thread, wait_count = thread->wait_count] {
-      if (thread->wait_count == wait_count) thread->resume();
-    });
-  }
-  std::unique_lock lock(scheduler.mutex);
-  scheduler.waiters.push_back({address, thread});
-  lock.unlock();
-  thread->resume_simulation();
-  thread->wait_for_resume();
-  ++thread->wait_count;
-  lock.lock();
-  std::erase_if(scheduler.waiters, [&](const Waiter& waiter) { return waiter.thread == thread; });
+  Fiber& fiber = *scheduler->current_fiber;
+  if (timeout) fiber.machine->schedule(*timeout, make_resume_task(scheduler->current_fiber));
+  fiber.wait_address = address;
+  swapcontext(&fiber.context, &scheduler->simulation_context);
 }
 
-void wake_threads(const void* address) {
-  Scheduler& scheduler = get_scheduler();
-  const std::scoped_lock lock(scheduler.mutex);
-  for (const Waiter& waiter : scheduler.waiters) {
-    if (waiter.address != address) continue;
-    waiter.thread->machine.post([thread = waiter.thread, wait_count = waiter.thread->wait_count] {
-      if (thread->wait_count == wait_count) thread->resume();
-    });
+void wake_fibers(const void* address) {
+  if (scheduler == nullptr) return;
+  for (const FiberPointer& fiber : scheduler->fibers) {
+    if (fiber->wait_address == address) fiber->machine->post(make_resume_task(fiber));
   }
+}
+
+void run_current_fiber() {
+  Fiber& fiber = *scheduler->current_fiber;
+  std::exchange(fiber.body, nullptr)();
+  fiber.has_ended = true;
+  std::erase(scheduler->fibers, scheduler->current_fiber);
+  wake_fibers(&fiber);
+}
+
+// It first runs in a later event.
+FiberPointer start_fiber(Machine& machine, Task body) {
+  if (scheduler == nullptr) scheduler = new Scheduler();
+  const FiberPointer fiber = scheduler->fibers.emplace_back(std::make_shared<Fiber>(&machine, std::move(body)));
+  getcontext(&fiber->context);
+  fiber->context.uc_stack = {.ss_sp = fiber->stack.get(), .ss_size = kStackBytes};
+  fiber->context.uc_link = &scheduler->simulation_context;
+  makecontext(&fiber->context, run_current_fiber, 0);
+  machine.post(make_resume_task(fiber));
+  return fiber;
 }
 
 // Returns false after a timeout.
@@ -105,57 +101,26 @@ bool wait_on_futex(const unsigned* address, unsigned value, std::optional<Durati
   return true;
 }
 
-// The function of a new simulated thread, which first runs in a later event.
-class ThreadBody : public std::thread::_State {
- public:
-  ThreadBody(ThreadPointer thread, std::thread::_State_ptr body)
-      : thread_(std::move(thread)), body_(std::move(body)) {
-    get_scheduler().threads.insert(thread_);
-    thread_->machine.post([thread = thread_] { thread->resume(); });
-  }
-
-  void _M_run() override {
-    thread_->wait_for_resume();
-    current_thread = &thread_;
-    std::exchange(body_, nullptr)->_M_run();
-    get_scheduler().threads.erase(thread_);
-    wake_threads(thread_.get());
-    current_thread = nullptr;
-    thread_->resume_simulation();
-  }
-
- private:
-  ThreadPointer thread_;
-  std::thread::_State_ptr body_;
-};
-
-// While it is set, a thread that the simulation's thread starts is a simulated one of this machine.
-thread_local Machine* starting_machine = nullptr;
-
-Machine* get_current_machine() { return current_thread ? &(*current_thread)->machine : nullptr; }
-
 }  // namespace
 
 BlockingProcess::BlockingProcess(Cluster& cluster, std::string name, SiteId site, Program program)
-    : machine_(cluster.get_world(), 0, std::move(name), site),
-      client_((machine_.start_process(), machine_), cluster.get_http_network().add_client(machine_),
-              cluster.make_client_config(site), {.route_to_owners = false}) {
-  starting_machine = &machine_;
-  std::thread([this, program = std::move(program)] {
-    program(client_);
+    : machine_(cluster.get_world(), 0, std::move(name), site) {
+  machine_.start_process();
+  client_.emplace(machine_, cluster.get_http_network().add_client(machine_), cluster.make_client_config(site),
+                  ClientOptions{.route_to_owners = false});
+  start_fiber(machine_, [this, program = std::move(program)] {
+    program(*client_);
     machine_.stop_process();
-  }).detach();
-  starting_machine = nullptr;
+  });
 }
 
 BlockingProcess::~BlockingProcess() { crash(); }
 
 void BlockingProcess::crash() {
   machine_.stop_process();
-  Scheduler& scheduler = get_scheduler();
-  const std::scoped_lock lock(scheduler.mutex);
-  std::erase_if(scheduler.waiters, [&](const Waiter& waiter) { return &waiter.thread->machine == &machine_; });
-  std::erase_if(scheduler.threads, [&](const ThreadPointer& thread) { return &thread->machine == &machine_; });
+  const auto is_own = [&](const FiberPointer& fiber) { return fiber->machine == &machine_; };
+  std::ranges::copy_if(scheduler->fibers, std::back_inserter(scheduler->crashed_fibers), is_own);
+  std::erase_if(scheduler->fibers, is_own);
 }
 
 // The linker sends every call of SYMBOL in this program to the function that is labelled with the wrap
@@ -167,35 +132,38 @@ void start_real_thread(std::thread* thread, std::thread::_State_ptr body, void (
 void start_thread(std::thread* thread, std::thread::_State_ptr body, void (*dependency)()) asm(
     "__wrap__ZNSt6thread15_M_start_threadESt10unique_ptrINS_6_StateESt14default_deleteIS1_EEPFvvE");
 void start_thread(std::thread* thread, std::thread::_State_ptr body, void (*dependency)()) {
-  Machine* machine = starting_machine ? starting_machine : get_current_machine();
+  Machine* machine = get_current_machine();
   if (machine == nullptr) return start_real_thread(thread, std::move(body), dependency);
-  const auto simulated = std::make_shared<SimulatedThread>(*machine);
-  start_real_thread(thread, std::make_unique<ThreadBody>(simulated, std::move(body)), dependency);
-  simulated->id = thread->get_id();
+  const FiberPointer fiber = start_fiber(*machine, [body = std::shared_ptr(std::move(body))] { body->_M_run(); });
+  // A std::thread holds only its native handle. Here that is a reference to the fiber, which join_thread() frees.
+  static_assert(sizeof(std::thread) == sizeof(FiberPointer*));
+  *reinterpret_cast<FiberPointer**>(thread) = new FiberPointer(fiber);
 }
 
 void join_real_thread(std::thread* thread) asm("__real__ZNSt6thread4joinEv");
 void join_thread(std::thread* thread) asm("__wrap__ZNSt6thread4joinEv");
 void join_thread(std::thread* thread) {
-  while (current_thread) {
-    const std::set<ThreadPointer>& threads = get_scheduler().threads;
-    const auto running = std::ranges::find(threads, thread->get_id(), &SimulatedThread::id);
-    if (running == threads.end()) break;
-    wait_on_address(running->get());
-  }
-  join_real_thread(thread);
+  if (get_current_machine() == nullptr) return join_real_thread(thread);
+  const std::unique_ptr<FiberPointer> fiber(*reinterpret_cast<FiberPointer**>(thread));
+  while (!(*fiber)->has_ended) wait_on_address(fiber->get());
+  *reinterpret_cast<FiberPointer**>(thread) = nullptr;
 }
 
 // A future of std::async joins its thread inside std::call_once.
 int call_real_once(pthread_once_t* flag, void (*function)()) asm("__real_pthread_once");
 int call_once(pthread_once_t* flag, void (*function)()) asm("__wrap_pthread_once");
 int call_once(pthread_once_t* flag, void (*function)()) {
-  if (!current_thread) return call_real_once(flag, function);
-  std::set<const void*>& running_flags = get_scheduler().running_once_flags;
-  while (!running_flags.insert(flag).second) wait_on_address(flag);
-  const int status = call_real_once(flag, function);
-  running_flags.erase(flag);
-  wake_threads(flag);
+  if (get_current_machine() == nullptr) return call_real_once(flag, function);
+  while (scheduler->running_once_flags.contains(flag)) wait_on_address(flag);
+  // `function` may block, so it must not run inside libc.
+  static thread_local bool is_first_call = false;
+  is_first_call = false;
+  const int status = call_real_once(flag, [] { is_first_call = true; });
+  if (!is_first_call) return status;
+  scheduler->running_once_flags.insert(flag);
+  function();
+  scheduler->running_once_flags.erase(flag);
+  wake_fibers(flag);
   return status;
 }
 
@@ -208,7 +176,7 @@ bool wait_on_untimed_futex(void* futex, unsigned* address, unsigned value, bool 
     "__wrap__ZNSt28__atomic_futex_unsigned_base19_M_futex_wait_untilEPjjbNSt6chrono8durationIlSt5ratioILl1ELl1EEEENS2_IlS3_ILl1ELl1000000000EEEE");
 bool wait_on_untimed_futex(void* futex, unsigned* address, unsigned value, bool has_timeout,
                            std::chrono::seconds seconds, std::chrono::nanoseconds nanoseconds) {
-  if (!current_thread) return wait_on_real_futex(futex, address, value, has_timeout, seconds, nanoseconds);
+  if (get_current_machine() == nullptr) return wait_on_real_futex(futex, address, value, has_timeout, seconds, nanoseconds);
   TWINSTORE_CHECK(!has_timeout);
   return wait_on_futex(address, value, std::nullopt);
 }
@@ -221,7 +189,7 @@ bool wait_on_timed_futex(void* futex, unsigned* address, unsigned value, bool ha
     "__wrap__ZNSt28__atomic_futex_unsigned_base26_M_futex_wait_until_steadyEPjjbNSt6chrono8durationIlSt5ratioILl1ELl1EEEENS2_IlS3_ILl1ELl1000000000EEEE");
 bool wait_on_timed_futex(void* futex, unsigned* address, unsigned value, bool has_timeout,
                          std::chrono::seconds seconds, std::chrono::nanoseconds nanoseconds) {
-  if (!current_thread) return wait_on_real_timed_futex(futex, address, value, has_timeout, seconds, nanoseconds);
+  if (get_current_machine() == nullptr) return wait_on_real_timed_futex(futex, address, value, has_timeout, seconds, nanoseconds);
   TWINSTORE_CHECK(has_timeout);
   return wait_on_futex(address, value, seconds + nanoseconds - get_current_machine()->now());
 }
@@ -229,7 +197,7 @@ bool wait_on_timed_futex(void* futex, unsigned* address, unsigned value, bool ha
 void notify_real_futex(unsigned* address) asm("__real__ZNSt28__atomic_futex_unsigned_base19_M_futex_notify_allEPj");
 void notify_futex(unsigned* address) asm("__wrap__ZNSt28__atomic_futex_unsigned_base19_M_futex_notify_allEPj");
 void notify_futex(unsigned* address) {
-  wake_threads(address);
+  wake_fibers(address);
   notify_real_futex(address);
 }
 
@@ -238,7 +206,7 @@ void wait_on_real_condition(std::condition_variable* condition, std::unique_lock
 void wait_on_condition(std::condition_variable* condition, std::unique_lock<std::mutex>& lock) asm(
     "__wrap__ZNSt18condition_variable4waitERSt11unique_lockISt5mutexE");
 void wait_on_condition(std::condition_variable* condition, std::unique_lock<std::mutex>& lock) {
-  if (!current_thread) return wait_on_real_condition(condition, lock);
+  if (get_current_machine() == nullptr) return wait_on_real_condition(condition, lock);
   lock.unlock();
   wait_on_address(condition);
   lock.lock();
@@ -247,13 +215,13 @@ void wait_on_condition(std::condition_variable* condition, std::unique_lock<std:
 void notify_real_condition(std::condition_variable* condition) asm("__real__ZNSt18condition_variable10notify_allEv");
 void notify_condition(std::condition_variable* condition) asm("__wrap__ZNSt18condition_variable10notify_allEv");
 void notify_condition(std::condition_variable* condition) {
-  current_thread ? wake_threads(condition) : notify_real_condition(condition);
+  get_current_machine() != nullptr ? wake_fibers(condition) : notify_real_condition(condition);
 }
 
 int sleep_in_real_time(const timespec* duration, timespec* remainder) asm("__real_nanosleep");
 int sleep_for(const timespec* duration, timespec* remainder) asm("__wrap_nanosleep");
 int sleep_for(const timespec* duration, timespec* remainder) {
-  if (!current_thread) return sleep_in_real_time(duration, remainder);
+  if (get_current_machine() == nullptr) return sleep_in_real_time(duration, remainder);
   wait_on_address(nullptr, duration->tv_sec * 1s + duration->tv_nsec * 1ns);
   return 0;
 }
@@ -261,21 +229,21 @@ int sleep_for(const timespec* duration, timespec* remainder) {
 std::chrono::steady_clock::time_point read_real_steady_clock() asm("__real__ZNSt6chrono3_V212steady_clock3nowEv");
 std::chrono::steady_clock::time_point read_steady_clock() asm("__wrap__ZNSt6chrono3_V212steady_clock3nowEv");
 std::chrono::steady_clock::time_point read_steady_clock() {
-  if (!current_thread) return read_real_steady_clock();
+  if (get_current_machine() == nullptr) return read_real_steady_clock();
   return std::chrono::steady_clock::time_point(get_current_machine()->now());
 }
 
 std::chrono::system_clock::time_point read_real_wall_clock() asm("__real__ZNSt6chrono3_V212system_clock3nowEv");
 std::chrono::system_clock::time_point read_wall_clock() asm("__wrap__ZNSt6chrono3_V212system_clock3nowEv");
 std::chrono::system_clock::time_point read_wall_clock() {
-  if (!current_thread) return read_real_wall_clock();
+  if (get_current_machine() == nullptr) return read_real_wall_clock();
   return std::chrono::system_clock::time_point(get_current_machine()->get_wall_micros() * 1us);
 }
 
 int generate_real_random_bytes(unsigned char* bytes, int count) asm("__real_RAND_bytes");
 int generate_random_bytes(unsigned char* bytes, int count) asm("__wrap_RAND_bytes");
 int generate_random_bytes(unsigned char* bytes, int count) {
-  if (!current_thread) return generate_real_random_bytes(bytes, count);
+  if (get_current_machine() == nullptr) return generate_real_random_bytes(bytes, count);
   std::generate_n(bytes, count, [] { return get_current_machine()->generate_random(); });
   return 1;
 }
@@ -283,6 +251,6 @@ int generate_random_bytes(unsigned char* bytes, int count) {
 // A backup's files need not survive the simulation, and a real sync takes longer than a seed.
 int sync_real_file(int descriptor) asm("__real_fsync");
 int sync_file(int descriptor) asm("__wrap_fsync");
-int sync_file(int descriptor) { return current_thread ? 0 : sync_real_file(descriptor); }
+int sync_file(int descriptor) { return get_current_machine() != nullptr ? 0 : sync_real_file(descriptor); }
 
 }  // namespace twinstore::sim

@@ -5,9 +5,9 @@
 
 namespace twinstore::sim {
 
-// Runs a blocking program, such as a restore, on a machine of its own. Its threads are real, but one runs at
-// a time, inside an event of the simulation. Their futures, condition variables, joins, sleeps, clocks and
-// random bytes use the machine, so a run is deterministic. A thread must hold no mutex while it blocks.
+// Runs a blocking program, such as a restore, on a machine of its own. Its threads are fibers, which run one at a
+// time inside events of the simulation. Their futures, condition variables, joins, sleeps, clocks and random bytes
+// use the machine, so a run is deterministic. A thread must hold no mutex while it blocks.
 // The process must outlive the simulation's last event.
 class BlockingProcess {
  public:
@@ -25,7 +25,7 @@ class BlockingProcess {
 
  private:
   Machine machine_;
-  Client client_;
+  std::optional<Client> client_;
 };
 
 }  // namespace twinstore::sim

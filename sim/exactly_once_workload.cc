@@ -238,7 +238,9 @@ void ExactlyOnceWorkload::run_helper(size_t index, Task done) {
                                               .variant = fails ? ExactlyOnceModel::kNoVariant : variant,
                                               .start = world_.now()});
   Transaction transaction{.id = model_.transactions[index].id, .keys = {plan.first_key, guard_key_}};
-  if (plan.naming == Naming::kOutcomeKey) transaction.outcome_key = model_.transactions[index].outcome_key;
+  // After its function has failed, the helper looks only under its outcome key.
+  if (plan.naming == Naming::kOutcomeKey || (plan.naming == Naming::kKeyspace && (fails || random_.draw_chance(0.3))))
+    transaction.outcome_key = model_.transactions[index].outcome_key;
   transaction.build_mutations = [&plan, variant, fails](const v1::GetResponse&, v1::CommitRequest& request) -> Result<> {
     if (fails) return make_error(ErrorCode::kNotFound, "{}", kFunctionError);
     *request.mutable_mutations() = plan.requests[variant].mutations();
@@ -343,6 +345,13 @@ void ExactlyOnceWorkload::require_final_answers() {
 
 void ExactlyOnceWorkload::check_model() {
   const std::vector<LoggedCommit> commits = scenario_.get_cluster().get_checker().list_commits();
+  for (const LoggedCommit& commit : commits) {
+    for (const v1::Mutation& mutation : commit.mutations) {
+      if (!world_.is_tracing() || mutation.key().find(kExactlyOnceKeyMarker) == std::string::npos) continue;
+      world_.trace("write at {:.6f} s, version {}, by {:.20}: {:.100}", commit.time / 1.0s, commit.version,
+                   commit.transaction_id, mutation.ShortDebugString());
+    }
+  }
   if (const auto violation = model_.find_violation(commits)) world_.report_violation("exactly once: {}", *violation);
 }
 

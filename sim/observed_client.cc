@@ -27,8 +27,9 @@ ObservedClient::ObservedClient(Cluster& cluster, ExactlyOnceModel& model, const 
       duplicate_probability_(duplicate_probability),
       machine_(world_, 0, config.office, site),
       http_client_(cluster.get_http_network().add_client(machine_)),
-      client_((machine_.start_process(), machine_), *this, config,
-              {.route_to_owners = world_.get_random().draw_chance(0.5)}) {}
+      client_(machine_, *this, config, {.route_to_owners = world_.get_random().draw_chance(0.5)}) {
+  machine_.start_process();
+}
 
 std::optional<Call> ObservedClient::describe_request(const HttpRequest& request) const {
   Call call;
@@ -48,7 +49,7 @@ std::optional<Call> ObservedClient::describe_request(const HttpRequest& request)
     call.kind = lookup.abort_if_absent() ? Call::Kind::kAbort : Call::Kind::kLookup;
     is_match = [&](const auto& transaction) {
       return transaction.id == lookup.transaction_id() &&
-             (transaction.outcome_key == lookup.outcome_key() || transaction.outcome_key.ends_with('/'));
+             (transaction.outcome_key == lookup.outcome_key() || !lookup.key().empty());
     };
   } else {
     return std::nullopt;

@@ -4,10 +4,13 @@
 
 #include "client/backup.h"
 #include "common/check.h"
+#include "common/outcome_restorer.h" //TMP
 
 namespace twinstore::sim {
 namespace {
 
+// While this many wait, as for a failover, further ones would only replace each other.
+constexpr int kMaxBusyProcessCount = 4;
 constexpr CallOptions kCallOptions = {.priority = WorkClass::kBatch, .timeout = 3s};
 
 BackupObserver make_observer(World& world) {
@@ -42,12 +45,10 @@ RestoreOperator::~RestoreOperator() {
 void RestoreOperator::schedule_step() {
   world_.schedule(random_.draw_duration(0ns, interval_), [this] {
     if (is_stopped_) return;
-    if (backups_.empty() || random_.draw_chance(0.4)) {
-      start_backup(random_.draw_chance(0.6) ? "" : random_.choose(prefixes_));
-    } else {
-      start_random_restores();
-    }
     schedule_step();
+    if (std::ranges::count_if(processes_, &BlockingProcess::is_running) >= kMaxBusyProcessCount) return;
+    if (!backups_.empty() && random_.draw_chance(0.6)) return start_random_restores();
+    start_backup(random_.draw_chance(0.6) ? "" : random_.choose(prefixes_));
   });
 }
 
@@ -70,7 +71,10 @@ void RestoreOperator::start_backup(const std::string& prefix) {
     range.set_partition_count(random_.draw_integer(1, 2));
     const auto create_client = [&] { return std::make_unique<BlockingClient>(client); };
     return create_backup(create_client, kCallOptions, BackupDirectory(backup.path), range, make_observer(world_))
-        .map([&](const auto&) { backups_.emplace_back(backup).end = world_.now(); });
+        .map([&](const wire::BackupManifest& manifest) {
+          world_.trace("the backup has version {}", manifest.snapshot_micros());
+          backups_.emplace_back(backup).end = world_.now();
+        });
   });
 }
 
@@ -127,6 +131,7 @@ Result<> RestoreOperator::run_restore(Client& client, const RestoreRun& run) {
 
   const Result<RestoreSource> source = open_backup_source(BackupDirectory(run.backup.path), run.selection);
   if (!source) return tl::unexpected(source.error());
+  if (getenv("CELL")) for (auto& [ks, n] : source->volume_counts) std::ignore = source->read_outcomes(ks, [&](v1::Record& r) { if (r.key().find(getenv("CELL")) == 1) { wire::StoredOutcome o; o.ParseFromString(r.value().data()); std::string t; for (auto& s : decode_spans(o)) t += fmt::format(" {:.20}={}", s.keys.start.c_str(), (int)s.state); world_.trace("backup cell {} {} {}", ks, o.response().ShortDebugString(), t); } return Result<>(); }); //TMP
   BlockingClient blocking_client(client);
   const BackupObserver observer = make_observer(world_);
   const Result<RestoreCounts> counts =
