@@ -67,13 +67,22 @@ struct TransactionHistory {
 
 // The records and each transaction's history, from the writes of all commits.
 struct Replay {
-  Replay(const Model& model, const std::vector<LoggedCommit>& commits) : histories(model.transactions.size()) {
+  Replay(const Model& model, std::vector<LoggedCommit> commits) : histories(model.transactions.size()) {
     for (size_t index = 0; index < model.transactions.size(); ++index) {
       for (const std::vector<std::string>& keys : model.transactions[index].variants) {
         for (const std::string& key : keys) key_transactions[key] = index;
       }
     }
     for (const Call& call : model.calls) histories[call.transaction].calls.push_back(&call);
+    // A blind write may be synced before the write that it follows, but takes effect after it.
+    std::ranges::stable_sort(commits, {}, &LoggedCommit::version);
+    std::map<std::string, Time> write_times;
+    for (LoggedCommit& commit : commits) {
+      for (const v1::Mutation& mutation : commit.mutations)
+        commit.time = std::max(commit.time, write_times[mutation.key()]);
+      for (const v1::Mutation& mutation : commit.mutations) write_times[mutation.key()] = commit.time;
+    }
+    std::ranges::stable_sort(commits, {}, &LoggedCommit::time);
     for (const LoggedCommit& commit : commits) apply_commit(model, commit);
   }
 
@@ -86,6 +95,7 @@ struct Replay {
                    ? Record()
                    : Record{commit.version, operand + (mutation.has_add() ? record.value : 0)};
       records[mutation.key()].set_value(commit.time, record);
+      record_versions[{mutation.key(), commit.version}] = record.version;
 
       const auto owner = key_transactions.find(mutation.key());
       if (owner == key_transactions.end()) continue;
@@ -110,6 +120,14 @@ struct Replay {
     return found == records.end() ? predicate(Record()) : found->second.has_value_within(start, end, predicate);
   }
 
+  // The version that a condition of the commit with `commit_version` finds.
+  [[nodiscard]] Timestamp find_version_before(const std::string& key, Timestamp commit_version) const {
+    const auto next = record_versions.lower_bound({key, commit_version});
+    return next != record_versions.begin() && std::prev(next)->first.first == key ? std::prev(next)->second : 0;
+  }
+
+  // By key and commit version.
+  std::map<std::pair<std::string, Timestamp>, Timestamp> record_versions;
   std::map<std::string, size_t> key_transactions;
   std::map<std::string, Timeline<Record>> records;
   std::vector<TransactionHistory> histories;
@@ -160,8 +178,7 @@ class TransactionChecker {
     }
     const auto may_have_run = [&](const Call* call) {
       const auto has_held = [&](const v1::Condition& condition) {
-        return replay_.has_record_within(condition.key(), execution.time, execution.time,
-                                         [&](Record record) { return record.version == condition.version(); });
+        return replay_.find_version_before(condition.key(), execution.version) == condition.version();
       };
       return call->kind == Call::Kind::kCommit && call->variant == execution.variant &&
              call->start <= execution.time && call->attempt >= min_attempt &&

@@ -344,7 +344,8 @@ void ExactlyOnceWorkload::require_final_answers() {
 }
 
 void ExactlyOnceWorkload::check_model() {
-  const std::vector<LoggedCommit> commits = scenario_.get_cluster().get_checker().list_commits();
+  std::vector<LoggedCommit> commits = scenario_.get_cluster().get_checker().list_commits();
+  std::ranges::stable_sort(commits, {}, &LoggedCommit::version);
   for (const LoggedCommit& commit : commits) {
     for (const v1::Mutation& mutation : commit.mutations) {
       if (!world_.is_tracing() || mutation.key().find(kExactlyOnceKeyMarker) == std::string::npos) continue;

@@ -203,8 +203,6 @@ std::vector<LoggedCommit> InvariantChecker::list_commits() const {
         commit.mutations.push_back(make_mutation(operation));
     }
   }
-  std::ranges::stable_sort(commits, {},
-                           [](const LoggedCommit& commit) { return std::pair(commit.time, commit.version); });
   return commits;
 }
 

@@ -41,7 +41,7 @@ class InvariantChecker : public DiskObserver {
   // `status` may count only copies that were really usable at some time since `evidence_time`.
   void check_status(const v1::GetStatusResponse& status, Time evidence_time);
 
-  // The records that have committed or still may, in the order of their times.
+  // The records that have committed or still may.
   [[nodiscard]] std::vector<LoggedCommit> list_commits() const;
   // One whose owner has recently asked a commit log for a decision.
   [[nodiscard]] std::optional<VolumeId> find_volume_with_undecided_attempt() const;
