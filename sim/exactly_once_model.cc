@@ -264,8 +264,12 @@ class TransactionChecker {
     });
   }
 
-  // Whether the failure or abort that `call` got is still stored at `time`. Any earlier call may have stored it.
+  // Whether the failure or abort that `call` got is still stored under the common name at `time`. Any earlier
+  // call may have stored it.
   [[nodiscard]] bool is_kept(const Call& call, Time time) const {
+    // A commit replaces the failures under its own names, and a restore then frees only those.
+    if (transaction_.has_other_names && call.reply == Reply::kConditionFailed && has_any_effect(Time::min(), call.end))
+      return false;
     return std::min(call.start, history_.calls.front()->start) + retention_ > time;
   }
 

@@ -34,6 +34,8 @@ class ExactlyOnceModel {
     std::string id;
     // A name that all its requests have: a key, or "KEYSPACE/".
     std::string outcome_key;
+    // Whether some requests have further names.
+    bool has_other_names = false;
     // The keys of each variant. Variant N gives them the value N + 1.
     std::vector<std::vector<std::string>> variants;
 

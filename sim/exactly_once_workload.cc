@@ -109,7 +109,8 @@ void ExactlyOnceWorkload::add_transaction() {
   Plan plan{.naming = random_.choose({Naming::kOutcomeKey, Naming::kOutcomeKey, Naming::kLibraryKey, Naming::kKeyspace}),
             .first_key = make_key(home_region)};
   // The "-" keeps an id from being the prefix of another.
-  ExactlyOnceModel::Transaction transaction{.id = fmt::format("once{}-", index), .outcome_key = plan.first_key};
+  ExactlyOnceModel::Transaction transaction{.id = fmt::format("once{}-", index), .outcome_key = plan.first_key,
+ .has_other_names = plan.naming != Naming::kOutcomeKey};
   if (plan.naming == Naming::kKeyspace) {
     transaction.outcome_key = get_keyspace_prefix(plan.first_key);
   } else if (plan.naming == Naming::kOutcomeKey && random_.draw_chance(0.4)) {
@@ -348,7 +349,7 @@ void ExactlyOnceWorkload::check_model() {
   std::ranges::stable_sort(commits, {}, &LoggedCommit::version);
   for (const LoggedCommit& commit : commits) {
     for (const v1::Mutation& mutation : commit.mutations) {
-      if (!world_.is_tracing() || mutation.key().find(kExactlyOnceKeyMarker) == std::string::npos) continue;
+      if (!world_.is_tracing() || mutation.key().find("once") == std::string::npos) continue;
       world_.trace("write at {:.6f} s, version {}, by {:.20}: {:.100}", commit.time / 1.0s, commit.version,
                    commit.transaction_id, mutation.ShortDebugString());
     }
