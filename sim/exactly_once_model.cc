@@ -208,6 +208,7 @@ class TransactionChecker {
         if (may_be_uncertain(call)) return std::nullopt;
         return "but no restore has reverted only a part of it, or was unfinished";
       default:
+        if (!call.key.empty()) return check_key_lookup(call);
         if (!has_no_effect(call.start, call.end)) return "but the transaction was in effect";
         return check_uncommitted(call);
     }
@@ -230,6 +231,13 @@ class TransactionChecker {
     if (call.kind == Call::Kind::kCommit && std::ranges::any_of(history_.calls, has_other_results))
       return "but another reply with that version has other results";
     return std::nullopt;
+  }
+
+  // Such a lookup may miss a commit that did not mutate its key.
+  [[nodiscard]] Violation check_key_lookup(const Call& call) const {
+    const auto lacks_key = [&](const Effects& effects) { return !effects.contains(call.key); };
+    if (history_.effects.has_value_within(call.start, call.end, lacks_key)) return std::nullopt;
+    return fmt::format("but the transaction was in effect in {:.40}", call.key);
   }
 
   [[nodiscard]] Violation check_uncommitted(const Call& call) const {
@@ -267,6 +275,8 @@ class TransactionChecker {
   // Whether the failure or abort that `call` got is still stored under the common name at `time`. Any earlier
   // call may have stored it.
   [[nodiscard]] bool is_kept(const Call& call, Time time) const {
+    // It may report another name's state.
+    if (!call.key.empty()) return false;
     // A commit replaces the failures under its own names, and a restore then frees only those.
     if (transaction_.has_other_names && call.reply == Reply::kConditionFailed && has_any_effect(Time::min(), call.end))
       return false;

@@ -65,6 +65,8 @@ class ExactlyOnceModel {
     int variant = kNoVariant;
     uint32_t attempt = 0;
     std::vector<v1::Condition> conditions;
+    // Of a lookup by a mutated key.
+    std::string key;
     Time start{};
     Time end = Time::max();
     Reply reply = Reply::kUnknown;

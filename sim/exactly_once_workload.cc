@@ -107,7 +107,8 @@ void ExactlyOnceWorkload::add_transaction() {
   const auto make_key = [&](int region) { return fmt::format("{}{:03}", regions_[region], index); };
   const int home_region = static_cast<int>(random_.draw_index(kRegionCount));
   Plan plan{.naming = random_.choose({Naming::kOutcomeKey, Naming::kOutcomeKey, Naming::kLibraryKey, Naming::kKeyspace}),
-            .first_key = make_key(home_region)};
+            .first_key = make_key(home_region),
+.home_mask = 1U << home_region};
   // The "-" keeps an id from being the prefix of another.
   ExactlyOnceModel::Transaction transaction{.id = fmt::format("once{}-", index), .outcome_key = plan.first_key,
  .has_other_names = plan.naming != Naming::kOutcomeKey};
@@ -137,7 +138,7 @@ void ExactlyOnceWorkload::add_transaction() {
       add_increment(request, key, variant + 1, random_.draw_chance(0.3));
       if (random_.draw_chance(0.3)) request.mutable_mutations()->rbegin()->mutable_put()->set_integer(variant + 1);
     }
-    plan.region_masks.push_back(mask | 1 << home_region);
+    plan.region_masks.push_back(mask);
   }
   if (world_.is_tracing()) {
     for (const v1::CommitRequest& request : plan.requests)
@@ -187,7 +188,7 @@ ExactlyOnceWorkload::Caller& ExactlyOnceWorkload::draw_caller(size_t index, int 
   std::vector<Caller*> callers;
   for (Caller& caller : callers_) {
     const uint32_t mask = plans_[index].naming == Naming::kKeyspace ? caller.keyspace_region_mask : caller.region_mask;
-    if (is_subset(plans_[index].region_masks[variant], mask)) callers.push_back(&caller);
+    if (is_subset(plans_[index].region_masks[variant] | plans_[index].home_mask, mask)) callers.push_back(&caller);
   }
   return *random_.choose(callers);
 }
@@ -206,26 +207,26 @@ void ExactlyOnceWorkload::send_commit(size_t index, Task done) {
   if (random_.draw_chance(0.7)) add_condition(request, guard_key_, random_.draw_chance(0.7) ? 0 : guard_version_);
   request.set_attempt(random_.draw_chance(0.6) ? plan.next_attempt : random_.draw_index(plan.next_attempt + 2));
 
-  Caller* caller = &draw_caller(index, variant);
-  // A token that may not write the whole of a mutated keyspace must give an outcome key.
-  Caller& other_caller = random_.choose(callers_);
-  const uint32_t mask = plan.region_masks[variant];
-  const bool lacks_outcome_key = plan.naming == Naming::kKeyspace && is_subset(mask, other_caller.region_mask) &&
-                                 !is_subset(mask, other_caller.keyspace_region_mask);
-  if (lacks_outcome_key) {
-    caller = &other_caller;
-  } else if (plan.naming == Naming::kOutcomeKey) {
+  if (plan.naming == Naming::kOutcomeKey) {
     request.set_outcome_key(model_.transactions[index].outcome_key);
   } else if (plan.naming == Naming::kLibraryKey || random_.draw_chance(0.2)) {
     request.set_outcome_key(plan.first_key);
     request.set_uses_keyspace_names(true);
   }
+
+  // A token may be allowed to write the mutated keys, but not the transaction's name.
+  Caller* caller = &random_.choose(callers_);
+  const uint32_t mask = plan.region_masks[variant];
+  const bool is_forbidden = is_subset(mask, caller->region_mask) &&
+                            (request.outcome_key().empty() ? !is_subset(mask, caller->keyspace_region_mask)
+                                                           : !is_subset(plan.home_mask, caller->region_mask));
+  if (!is_forbidden) caller = &draw_caller(index, variant);
   caller->client->get_client().commit(
       request, draw_call_options(), [=, this, &plan](const Result<v1::CommitResponse>& response) {
         if (response) plan.next_attempt = std::max(plan.next_attempt, response->next_attempt());
-        if (!lacks_outcome_key) check_validity(world_, response);
-        if (lacks_outcome_key && response)
-          world_.report_violation("api: a token with prefixes was not refused a Commit without outcomeKey");
+        if (!is_forbidden) check_validity(world_, response);
+        if (is_forbidden && response)
+          world_.report_violation("api: a token used a name that it may not write: {}", request.ShortDebugString());
         done();
       });
 }
@@ -262,12 +263,14 @@ void ExactlyOnceWorkload::send_lookup(size_t index, bool aborts, Task done) {
   v1::GetTransactionRequest request;
   request.set_transaction_id(model_.transactions[index].id);
   request.set_abort_if_absent(aborts);
-  if (!aborts && plans_[index].naming == Naming::kKeyspace && random_.draw_chance(0.5)) {
-    request.set_key(plans_[index].first_key);
+  const int variant = draw_variant();
+  // A lookup by a mutated key is ambiguous if another transaction has the same id.
+  if (!aborts && plans_[index].naming != Naming::kOutcomeKey && random_.draw_chance(0.4)) {
+    request.set_key(random_.choose(model_.transactions[index].variants[variant]));
   } else {
     request.set_outcome_key(model_.transactions[index].outcome_key);
   }
-  draw_caller(index, draw_variant())
+  draw_caller(index, variant)
       .client->get_client()
       .get_transaction(request, draw_call_options(), [this, done](const Result<v1::CommitResponse>& response) {
         check_validity(world_, response);

@@ -49,7 +49,9 @@ class ExactlyOnceWorkload {
     Naming naming;
     // The helper reads it first.
     std::string first_key;
-    // For each variant: the mutations, and a bit for each region that its token must be allowed to write.
+    // The bit of the region of `first_key` and of the outcome key.
+    uint32_t home_mask;
+    // For each variant: the mutations, and a bit for each of their regions.
     std::vector<v1::CommitRequest> requests;
     std::vector<uint32_t> region_masks;
     uint32_t next_attempt = 0;

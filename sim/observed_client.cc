@@ -47,6 +47,7 @@ std::optional<Call> ObservedClient::describe_request(const HttpRequest& request)
     };
   } else if (request.target.ends_with("/GetTransaction") && lookup.ParseFromString(request.body)) {
     call.kind = lookup.abort_if_absent() ? Call::Kind::kAbort : Call::Kind::kLookup;
+    call.key = lookup.key();
     is_match = [&](const auto& transaction) {
       return transaction.id == lookup.transaction_id() &&
              (transaction.outcome_key == lookup.outcome_key() || !lookup.key().empty());

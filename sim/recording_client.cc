@@ -58,7 +58,11 @@ void RecordingClient::get_transaction(const v1::CommitRequest& request, CallOpti
                                       Completion<v1::CommitResponse> done) {
   v1::GetTransactionRequest query;
   query.set_transaction_id(request.transaction_id());
-  query.set_key(request.mutations(0).key());
+  if (request.outcome_key().empty()) {
+    query.set_key(request.mutations(0).key());
+  } else {
+    query.set_outcome_key(request.outcome_key());
+  }
   client_.get_transaction(
       query, options,
       [this, request, start = world_.now(), done = std::move(done)](Result<v1::CommitResponse> response) {

@@ -12,6 +12,12 @@ constexpr size_t kRecentRequestCount = 20;
 
 char get_key_kind(const std::string& key) { return key[key.find('/') + 1]; }
 
+// No transaction changes its mutations, and no restore covers their keys.
+bool is_final_refusal(const Error& error) {
+  return error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kAlreadyExists ||
+         error.code == ErrorCode::kFailedPrecondition;
+}
+
 }  // namespace
 
 Workload::Workload(Cluster& cluster, History& history, WorkloadOptions options)
@@ -128,13 +134,17 @@ void Workload::transfer_amount(RecordingClient& client) {
 void Workload::send_commit(RecordingClient& client, v1::CommitRequest request) {
   if (!request.mutations().empty() && request.transaction_id().empty()) {
     request.set_transaction_id(fmt::format("t{}", requests_.size() + 1));
+    if (random_.draw_chance(0.3)) {
+      request.set_outcome_key(random_.draw_chance(0.7) ? request.mutations(0).key() : draw_keys("r").front());
+      request.set_uses_keyspace_names(random_.draw_chance(0.5));
+    }
     requests_.push_back(request);
   }
   client.commit(request, draw_call_options(),
                 [this, &client, request](const Result<v1::CommitResponse>& response) {
                   if (response) {
                     finished_ids_.insert(request.transaction_id());
-                  } else if (response.error().code == ErrorCode::kInvalidArgument) {
+                  } else if (is_final_refusal(response.error())) {
                     world_.report_violation("api: a valid request was refused: {}", response.error().message);
                   } else if (!is_stopped_ && random_.draw_chance(0.4)) {
                     return send_commit(client, request);

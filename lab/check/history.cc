@@ -21,12 +21,15 @@ Operation::Outcome classify_response(const Result<v1::CommitResponse>& response)
   if (response) {
     if (response->outcome() == v1::OUTCOME_COMMITTED) return Operation::Outcome::kSucceeded;
     if (response->outcome() == v1::OUTCOME_CONDITION_FAILED) return Operation::Outcome::kConditionFailed;
-    return Operation::Outcome::kUnknown;
+    return response->outcome() == v1::OUTCOME_ABORTED ? Operation::Outcome::kRefused
+                                                      : Operation::Outcome::kUnknown;
   }
   switch (response.error().code) {
     case ErrorCode::kResourceExhausted:
     case ErrorCode::kUnavailable:
     case ErrorCode::kInvalidArgument:
+    case ErrorCode::kAlreadyExists:
+    case ErrorCode::kFailedPrecondition:
     case ErrorCode::kUnauthenticated:
     case ErrorCode::kPermissionDenied:
       return Operation::Outcome::kRefused;
@@ -55,6 +58,7 @@ OperationIndex History::begin_commit(const v1::CommitRequest& request, Time now,
                       .priority = priority,
                       .start = now,
                       .transaction_id = request.transaction_id()};
+  if (!request.outcome_key().empty()) operation.transaction_id.append(" under ").append(request.outcome_key());
   operation.accesses.reserve(request.conditions_size() + request.mutations_size());
   for (const auto& condition : request.conditions()) {
     operation.accesses.push_back({.key = intern_key(condition.key()),

@@ -67,6 +67,7 @@ struct Operation {
   Time end = Time::max();
   // The commit timestamp of a commit that succeeded.
   Timestamp version = 0;
+  // With the outcome key, if the request has one.
   std::string transaction_id;
   std::vector<Access> accesses;
 
@@ -75,7 +76,7 @@ struct Operation {
 
 // Everything that clients sent and received. All times come from one clock. Every key must have been
 // absent when the history began, and every write to it must be recorded. Several commits may share a
-// transaction id if they are the same request.
+// transaction id and outcome key if they are the same request.
 //
 // The methods that record are thread-safe; the getters require that no thread is recording.
 class History {
@@ -83,8 +84,8 @@ class History {
   // Call before sending. A commit that is never finished has an unknown outcome.
   OperationIndex begin_commit(const v1::CommitRequest& request, Time now,
                               WorkClass priority = WorkClass::kCounter);
-  // kResourceExhausted, kUnavailable, kInvalidArgument, kUnauthenticated and kPermissionDenied mean that
-  // the call applied nothing. Any other error leaves the outcome unknown.
+  // kResourceExhausted, kUnavailable, kInvalidArgument, kAlreadyExists, kFailedPrecondition,
+  // kUnauthenticated, kPermissionDenied and OUTCOME_ABORTED mean that the call applied nothing. Any other error leaves the outcome unknown.
   void finish_commit(OperationIndex index, const Result<v1::CommitResponse>& response, Time now);
 
   // Records a successful Get. A failed one proves nothing and needs no record.
