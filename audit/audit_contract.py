@@ -9,7 +9,7 @@ import uuid
 from collections.abc import Iterator
 
 from audit_client import Cluster
-from audit_history import Json
+from audit_history import NOT_FOUND, Json
 from audit_load import make_put
 
 MIB = 2**20
@@ -68,18 +68,24 @@ def check_token_scope(cluster: Cluster, token: str, url: str) -> Iterator[str]:
     call_method(cluster, "Commit", make_commit(make_put(foreign, "text")), cluster.token, url=url)
     allowed: list[tuple[str, Json]] = [
         ("Get", {"keys": [own, shared]}),
-        ("Commit", make_commit(make_put(own, "text")) | {"conditions": [{"key": shared}]}),
+        ("Commit", make_commit(make_put(own, "text")) | {"outcomeKey": own, "conditions": [{"key": shared}]}),
         *((method, {"prefix": prefix}) for method in ("Scan", "ReadChanges") for prefix in (WRITE_PREFIX, READ_PREFIX)),
     ]
     denied: list[tuple[str, Json]] = [
         ("Get", {"keys": [own, foreign]}),
-        *(("Commit", make_commit(make_put(own, "text"), make_put(key, "denied"))) for key in (shared, foreign)),
+        *(
+            ("Commit", make_commit(make_put(own, "text"), make_put(key, "denied")) | {"outcomeKey": own})
+            for key in (shared, foreign)
+        ),
+        *(("Commit", make_commit(make_put(own, "denied")) | {"outcomeKey": key}) for key in (shared, foreign)),
+        ("GetTransaction", {"transactionId": "denied", "outcomeKey": shared, "abortIfAbsent": True}),
         ("Commit", {"conditions": [{"key": foreign}]}),
         ("GetTransaction", {"transactionId": commit["transactionId"], "key": foreign}),
         *((method, {"prefix": WRITE_PREFIX[:-1]}) for method in ("Scan", "ReadChanges")),
         ("Scan", foreign_pages | {"pageToken": page_token}),
     ]
-    for requests, expected_code in ((allowed, None), (denied, "permission_denied")):
+    unnamed = [("Commit", make_commit(make_put(own, "denied")))]
+    for requests, expected_code in ((allowed, None), (denied, "permission_denied"), (unnamed, INVALID)):
         for method, request in requests:
             if (response := call_method(cluster, method, request, token, url=url)).get("code") != expected_code:
                 yield f"{method} {str(request)[:200]}: got {str(response)[:200]}; expected code {expected_code}"
@@ -89,6 +95,45 @@ def check_token_scope(cluster: Cluster, token: str, url: str) -> Iterator[str]:
         records = response.get("records", []) + [change["record"] for change in response.get("changes", [])]
         if keys := [record["key"] for record in records if not record["key"].startswith(WRITE_PREFIX)]:
             yield f"{method} of {WRITE_PREFIX} with the position of a wider one returned {keys[:3]}"
+    yield from check_transaction_names(cluster, token, url)
+
+
+def check_transaction_names(cluster: Cluster, token: str, url: str = "") -> Iterator[str]:
+    """Follows one id through attempts, reruns, another token and an abort. `token` may write under WRITE_PREFIX."""
+    transaction_id = uuid.uuid4().hex
+    fee_key = WRITE_PREFIX + transaction_id
+    false_condition = {"conditions": [{"key": fee_key, "version": "1"}]}
+
+    def make_lookup(name: str) -> Json:
+        return {"transactionId": transaction_id, "outcomeKey": WRITE_PREFIX + name}
+
+    def make_fee(name: str, delta: int, attempt: int) -> Json:
+        return make_lookup(name) | {"attempt": attempt, "mutations": [{"key": fee_key, "add": {"delta": str(delta)}}]}
+
+    failed = {"outcome": "OUTCOME_CONDITION_FAILED", "nextAttempt": 2}
+    committed, aborted = {"outcome": COMMITTED}, {"outcome": "OUTCOME_ABORTED"}
+    steps: list[tuple[str, Json, str, Json]] = [
+        ("GetTransaction", make_lookup("first"), token, {"outcome": NOT_FOUND}),
+        ("Commit", make_fee("first", 1, attempt=1) | false_condition, token, failed),
+        *(("Commit", make_fee("first", 10, attempt), token, failed) for attempt in (0, 1)),
+        ("GetTransaction", make_lookup("first"), token, failed),
+        ("Commit", make_fee("first", 100, attempt=2), token, committed),
+        ("Commit", make_fee("first", 100, attempt=0) | false_condition, cluster.token, committed),
+        ("Commit", make_fee("first", 1000, attempt=3), cluster.token, {"code": "already_exists"}),
+        ("GetTransaction", make_lookup("first") | {"abortIfAbsent": True}, token, committed),
+        ("Commit", make_fee("second", 10_000, attempt=0), token, committed),
+        ("GetTransaction", make_lookup("third") | {"abortIfAbsent": True}, token, aborted),
+        ("Commit", make_fee("third", 100_000, attempt=9), cluster.token, aborted),
+    ]
+    versions: dict[str, str] = {}
+    for method, request, sender, expected in steps:
+        response = call_method(cluster, method, request, sender, url=url)
+        version = versions.setdefault(request["outcomeKey"], response["version"]) if "version" in response else None
+        if not expected.items() <= response.items() or response.get("version") != version:
+            yield f"{method} {request}: got {str(response)[:200]}; expected {expected} with version {version}"
+    response = call_method(cluster, "Get", {"keys": [fee_key]}, token, url=url)
+    if [record.get("value") for record in response.get("records", [])] != [{"integer": "10100"}]:
+        yield f"Get {fee_key}: got {response}; expected 10100, the sum of one commit under each of two names"
 
 
 def check_scan_options(cluster: Cluster) -> Iterator[str]:
@@ -151,6 +196,7 @@ def check_contract(cluster: Cluster) -> Iterator[str]:
         if response.get("code", response.get("outcome")) != expected:
             yield f"{name}: got {str(response)[:200]}; expected {expected}"
 
+    yield from check_transaction_names(cluster, cluster.token)
     yield from check_scan_options(cluster)
 
     expected_values: dict[str, Json | None] = {key: {"text": text} for key, text in stored_values.items()}

@@ -1,11 +1,11 @@
-"""Different requests under one transaction id, of which at most one may take effect in each keyspace."""
+"""Different requests under one transaction id, of which at most one may take effect under each name."""
 
 import random
 from collections import defaultdict
 from collections.abc import Iterator
 
 from audit_client import Client, Cluster
-from audit_history import ALREADY_EXISTS, SHARED_ID_PREFIX, Transaction, get_time
+from audit_history import ALREADY_EXISTS, SHARED_ID_PREFIX, Json, Transaction, get_time
 from audit_load import KEYSPACES, Worker, make_put, make_transaction_id
 from audit_records import Violation
 
@@ -17,7 +17,10 @@ def commit_under_shared_id(client: Client) -> None:
     number = int(IDS_PER_SECOND * (get_time() - random.choice([0, 0, 0, random.uniform(0, 20)])))
     text = make_transaction_id()
     mutations = [make_put(f"{name}/audit/r/{text}", text) for name in random.sample(KEYSPACES, random.randint(1, 3))]
-    request = {"transactionId": f"{SHARED_ID_PREFIX}{number}", "mutations": mutations}
+    request: Json = {"transactionId": f"{SHARED_ID_PREFIX}{number}", "mutations": mutations}
+    if random.random() < 0.5:
+        request["outcomeKey"] = f"{random.choice(KEYSPACES)}/audit/office{random.randint(1, 2)}"
+        request["usesKeyspaceNames"] = random.random() < 0.3
     for _ in range(random.randint(1, 2)):
         client.send_request("Commit", request)
 
@@ -26,8 +29,13 @@ def make_shared_id_workers(cluster: Cluster) -> list[Worker]:
     return [(Client(cluster, urls), [commit_under_shared_id], 0.1) for urls in cluster.sites.values() for _ in range(2)]
 
 
-def list_keyspaces(transaction: Transaction) -> set[str]:
-    return {mutation["key"].partition("/")[0] for mutation in transaction.request["mutations"]}
+def list_names(transaction: Transaction) -> set[str]:
+    """Returns the outcome key, the mutated keyspaces or both. The audit's token may write every keyspace."""
+    request = transaction.request
+    keyspaces = {mutation["key"].partition("/")[0] + "/" for mutation in request["mutations"]}
+    if "outcomeKey" not in request:
+        return keyspaces
+    return {request["outcomeKey"], *(keyspaces if request.get("usesKeyspaceNames") else ())}
 
 
 def check_shared_ids(transactions: dict[str, Transaction]) -> Iterator[Violation]:
@@ -36,14 +44,14 @@ def check_shared_ids(transactions: dict[str, Transaction]) -> Iterator[Violation
         requests_by_id[transaction.request["transactionId"]].append(transaction)
     for transaction_id, requests in requests_by_id.items():
         for transaction in requests:
-            keyspaces = list_keyspaces(transaction)
-            rivals = [other for other in requests if other is not transaction and keyspaces & list_keyspaces(other)]
+            names = list_names(transaction)
+            rivals = [other for other in requests if other is not transaction and names & list_names(other)]
             if transaction.is_committed and any(rival.is_committed for rival in rivals):
-                yield "exactly-once", f"id {transaction_id} committed {transaction.id} and another in one keyspace"
+                yield "exactly-once", f"id {transaction_id} committed {transaction.id} and another under one name"
             for call in transaction.attempts:
                 if call.result != ALREADY_EXISTS:
                     continue
                 if not any(rival.attempts[0].start < call.end for rival in rivals):
-                    yield "exactly-once", f"Commit {call.id} got {call.result}, but no other request has its id"
+                    yield "exactly-once", f"Commit {call.id} got {call.result}, but no other request has its name"
                 if transaction.replies and transaction.replies[0].end < call.start:
                     yield "exactly-once", f"Commit {call.id} got {call.result} after its own outcome"

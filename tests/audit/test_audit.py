@@ -320,6 +320,13 @@ class AuditTest(unittest.TestCase):
             self.append_call("Commit", request, {"outcome": "OUTCOME_COMMITTED", "version": "1"})
         self.assert_violated("exactly-once")
 
+    def test_outcome_key_commits_twice(self) -> None:
+        for keyspace in ("north", "south"):
+            mutations = [make_put(f"{keyspace}/audit/named", keyspace)]
+            request = {"transactionId": "shared-named", "outcomeKey": "state/audit/office1", "mutations": mutations}
+            self.append_call("Commit", request, {"outcome": "OUTCOME_COMMITTED", "version": "1"})
+        self.assert_violated("exactly-once")
+
     def test_unused_id_is_refused(self) -> None:
         request = {"transactionId": "unused", "mutations": [make_put("north/audit/unused", "unused")]}
         self.append_call("Commit", request, {}, ALREADY_EXISTS)
