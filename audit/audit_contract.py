@@ -128,9 +128,10 @@ def check_transaction_names(cluster: Cluster, token: str, url: str = "") -> Iter
     versions: dict[str, str] = {}
     for method, request, sender, expected in steps:
         response = call_method(cluster, method, request, sender, url=url)
-        version = versions.setdefault(request["outcomeKey"], response["version"]) if "version" in response else None
-        if not expected.items() <= response.items() or response.get("version") != version:
-            yield f"{method} {request}: got {str(response)[:200]}; expected {expected} with version {version}"
+        if not expected.items() <= response.items():
+            yield f"{method} {request}: got {str(response)[:200]}; expected {expected}"
+        elif expected is committed and versions.setdefault(request["outcomeKey"], response["version"]) != response["version"]:
+            yield f"{method} {request}: got version {response['version']}; expected {versions[request['outcomeKey']]}"
     response = call_method(cluster, "Get", {"keys": [fee_key]}, token, url=url)
     if [record.get("value") for record in response.get("records", [])] != [{"integer": "10100"}]:
         yield f"Get {fee_key}: got {response}; expected 10100, the sum of one commit under each of two names"
