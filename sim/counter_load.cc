@@ -50,7 +50,6 @@ void CounterLoad::start_transaction(Counts& counts, const Task& done) {
       ++counts.committed_count;
     } else {
       ++(result.error().code == ErrorCode::kResourceExhausted ? counts.refused_count : counts.timed_out_count);
-      if (getenv("ERRS") && result.error().code != ErrorCode::kResourceExhausted) fmt::print("ERR {}\n", result.error().message);
     }
     done();
   };
