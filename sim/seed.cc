@@ -12,8 +12,8 @@
 namespace twinstore::sim {
 namespace {
 
-// With this sample interval, outcomes expire after about 5 s.
-constexpr Duration kShortHour = 200ms;
+// Just below the controller's planning interval, so that outcomes expire after about 5 s.
+constexpr Duration kShortHour = 180ms;
 
 ClusterOptions draw_cluster_options(Random& random) {
   ClusterOptions options{.seed = random.generate(),

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/check.h"
+
 namespace twinstore::sim {
 namespace {
 
@@ -281,7 +283,9 @@ bool SimulatedStore::is_dropped(std::string_view key, std::string_view value) co
 
 CellValue SimulatedStore::read_cell(CellSpace space, std::string_view key) const {
   CellValue value = visible_cells_.read(space, key);
-  return value && is_dropped(key, *value) ? std::nullopt : value;
+  if (!value || !is_dropped(key, *value)) return value;
+  TWINSTORE_PROBE("sim.read_expired_cell");
+  return std::nullopt;
 }
 
 bool SimulatedStore::try_read(CellSpace space, std::string_view key, CellValue& value) {

@@ -5,6 +5,7 @@
 #include "client/backup.h"
 #include "common/files.h"
 #include "common/key_range.h"
+#include "common/restore_history.h"
 #include "common/token.h"
 
 namespace twinstore {
@@ -175,9 +176,11 @@ Result<> add_partitions(BlockingClient& client, CallOptions options, const v1::S
       return tl::unexpected(opened.error());
   }
   return client.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options)
-      .map([&](const v1::ListRestoresResponse& list) {
+      .and_then([&](const v1::ListRestoresResponse& list) {
         *manifest.mutable_restores() = list.restores();
         manifest.set_creation_micros(list.creation_micros());
+        return check_outcomes_match_records(list.restores(), KeyRange::from_bounds(range),
+                                            manifest.snapshot_micros());
       });
 }
 

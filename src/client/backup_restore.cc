@@ -221,6 +221,7 @@ Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options
   return merge_backup(client, options, source, scan, "restored", observer, write_record)
       .and_then([&](const RestoreCounts& counts) {
         return importer.finish_import()
+            .and_then([&] { return session.finish_records(importer.get_counts()); })
             .and_then([&] { return restore_all_outcomes(RestorePhase::kCopy); })
             .and_then([&] { return session.finish_restore(importer.get_counts()); })
             .map([&] { return counts; });

@@ -121,11 +121,8 @@ Result<> RestoreSession::begin_restore(bool has_outcomes) {
   // A range without volumes has no snapshot.
   restore_.set_begin_version(snapshot->snapshot_version());
   restore_.set_updates_outcomes(true);
-  v1::BeginRestoreRequest request;
-  *request.mutable_restore() = restore_;
-  request.mutable_restore()->clear_source_restores();
   // The second snapshot waits for the writes that their owners admitted before they knew of the restore.
-  return change_map("BeginRestore", request)
+  return announce_restore()
       .and_then([&] { return probe_snapshot(); })
       .and_then([&](const v1::ScanResponse&) {
         return client_.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(),
@@ -181,14 +178,26 @@ Result<> RestoreSession::restore_outcomes(RestorePhase phase, const std::string&
       .and_then([&] { return sender.send_batch(0); });
 }
 
-Result<> RestoreSession::finish_restore(const ImportCounts& counts) {
+Result<> RestoreSession::finish_records(const ImportCounts& counts) {
   return probe_snapshot().and_then([&](const v1::ScanResponse& snapshot) {
-    v1::FinishRestoreRequest request;
-    request.set_id(restore_.id());
-    request.set_end_version(std::max(counts.max_version, snapshot.snapshot_version()));
-    request.set_changed_record_count(counts.written_count);
-    return change_map("FinishRestore", request);
+    restore_.set_records_version(std::max(counts.max_version, snapshot.snapshot_version()));
+    return announce_restore();
   });
+}
+
+Result<> RestoreSession::finish_restore(const ImportCounts& counts) {
+  v1::FinishRestoreRequest request;
+  request.set_id(restore_.id());
+  request.set_end_version(restore_.records_version());
+  request.set_changed_record_count(counts.written_count);
+  return change_map("FinishRestore", request);
+}
+
+Result<> RestoreSession::announce_restore() {
+  v1::BeginRestoreRequest request;
+  *request.mutable_restore() = restore_;
+  request.mutable_restore()->clear_source_restores();
+  return change_map("BeginRestore", request);
 }
 
 Result<> RestoreSession::change_map(std::string_view method, const google::protobuf::Message& request) {

@@ -39,5 +39,13 @@ bool may_restore_forbid_write(const RestoreList& restores, std::string_view tran
 // else. It writes outcome cells while no later restore overlaps it. Fails with kFailedPrecondition.
 Result<> check_restore_allows_write(const RestoreList& restores, std::string_view transaction_id,
                                     std::string_view key);
+// For a request of a restore that has begun, and that the map no longer lists.
+tl::unexpected<Error> make_dropped_restore_error();
+
+// A backup reads the outcomes from later snapshots than the records of `range`, which have `records_version`,
+// and then lists `restores`. Fails with kAborted if one of those may have changed outcomes to match later
+// records.
+Result<> check_outcomes_match_records(const RestoreList& restores, const KeyRange& range,
+                                      Timestamp records_version);
 
 }  // namespace twinstore

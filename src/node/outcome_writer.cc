@@ -56,13 +56,12 @@ class OutcomeWriter : public std::enable_shared_from_this<OutcomeWriter> {
   }
 
  private:
-  // The cell of `entry`, and those of its commit outside the restore's keyspaces.
+  // The cell of `entry`, and the others of its commit.
   [[nodiscard]] std::vector<OutcomeCellId> list_cells(const Entry& entry) const {
     std::vector<OutcomeCellId> ids{entry.cell};
     if (!is_committed(entry.outcome)) return ids;
     for (OutcomeCellId& id : list_outcome_cells(get_transaction_id(entry.cell.id), entry.outcome)) {
-      if (!range_.overlaps_keyspace(id.keyspace) && keyspaces_.contains(id.keyspace))
-        ids.push_back(std::move(id));
+      if (id != entry.cell && keyspaces_.contains(id.keyspace)) ids.push_back(std::move(id));
     }
     return ids;
   }
