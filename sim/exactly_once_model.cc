@@ -277,8 +277,12 @@ class TransactionChecker {
   [[nodiscard]] bool is_kept(const Call& call, Time time) const {
     // It may report another name's state.
     if (!call.key.empty()) return false;
-    // A commit replaces the failures under its own names, and a restore then frees only those.
-    if (transaction_.has_other_names && call.reply == Reply::kConditionFailed && has_any_effect(Time::min(), call.end))
+    // A commit replaces the failures under its own names, also when a restore brings it back for a moment.
+    const auto may_replace_failure = [&](const Model::Restore& restore) {
+      return restore.start <= time && restore.end >= call.start && overlaps_keys(restore);
+    };
+    if (call.reply == Reply::kConditionFailed && has_any_effect(Time::min(), call.end) &&
+        (transaction_.has_other_names || std::ranges::any_of(model_.restores, may_replace_failure)))
       return false;
     return std::min(call.start, history_.calls.front()->start) + retention_ > time;
   }
@@ -313,8 +317,7 @@ class TransactionChecker {
         return true;
       ++execution_count;
     }
-    const auto has_restored_key = [&](const auto& keys) { return std::ranges::any_of(keys, is_restored); };
-    if (std::ranges::none_of(transaction_.variants, has_restored_key)) return false;
+    if (!overlaps_keys(restore)) return false;
     if (restore.end >= call.start) return true;
     // Two commits of one variant leave the same values, and a restored commit contradicts an abort.
     const auto is_abort = [&](const Call* other) {
@@ -325,6 +328,11 @@ class TransactionChecker {
                                     (execution_count > 1 || std::ranges::any_of(history_.calls, is_abort))));
   }
 
+  [[nodiscard]] bool overlaps_keys(const Model::Restore& restore) const {
+    return std::ranges::any_of(transaction_.variants, [&](const std::vector<std::string>& keys) {
+      return std::ranges::any_of(keys, [&](const std::string& key) { return restore.range.contains(key); });
+    });
+  }
   [[nodiscard]] bool contains_variant(const Effects& effects, int variant) const {
     return std::ranges::all_of(transaction_.variants.at(variant), [&](const std::string& key) {
       const auto found = effects.find(key);
