@@ -205,6 +205,9 @@ class TransactionChecker {
         }
         return "but no other variant was wholly in effect";
       case Reply::kFailedPrecondition:
+        // A lookup by key takes requests with different first names for different transactions.
+        if (!call.key.empty() && transaction_.outcome_key.ends_with('/') && has_any_effect(call.start, call.end))
+          return std::nullopt;
         if (may_be_uncertain(call)) return std::nullopt;
         return "but no restore has reverted only a part of it, or was unfinished";
       default:
