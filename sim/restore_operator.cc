@@ -4,7 +4,6 @@
 
 #include "client/backup.h"
 #include "common/check.h"
-#include "common/outcome_restorer.h" //TMP
 
 namespace twinstore::sim {
 namespace {
@@ -73,7 +72,6 @@ void RestoreOperator::start_backup(const std::string& prefix) {
     return create_backup(create_client, kCallOptions, BackupDirectory(backup.path), range, make_observer(world_))
         .map([&](const wire::BackupManifest& manifest) {
           world_.trace("the backup has version {}", manifest.snapshot_micros());
-          if (getenv("QUIET") && std::ranges::any_of(model_.restores, [&](auto& r) { return r.end >= backup.start; })) return; //TMP
           backups_.emplace_back(backup).end = world_.now();
         });
   });
@@ -132,7 +130,6 @@ Result<> RestoreOperator::run_restore(Client& client, const RestoreRun& run) {
 
   const Result<RestoreSource> source = open_backup_source(BackupDirectory(run.backup.path), run.selection);
   if (!source) return tl::unexpected(source.error());
-  if (getenv("CELL")) for (auto& [ks, n] : source->volume_counts) std::ignore = source->read_outcomes(ks, [&](v1::Record& r) { if (r.key().find(getenv("CELL")) == 1) { wire::StoredOutcome o; o.ParseFromString(r.value().data()); std::string t; for (auto& s : decode_spans(o)) t += fmt::format(" {:.20}={}", s.keys.start.c_str(), (int)s.state); world_.trace("backup cell {} {} {}", ks, o.response().ShortDebugString(), t); } return Result<>(); }); //TMP
   BlockingClient blocking_client(client);
   const BackupObserver observer = make_observer(world_);
   const Result<RestoreCounts> counts =

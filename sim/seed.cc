@@ -122,7 +122,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   ClusterOptions options = draw_cluster_options(random);
   options.trace_level = trace_level;
   // The history checker cannot follow a restore of its keys, or a resend after its outcome has expired.
-  const bool has_only_exactly_once = seed % 10 == 0 || (getenv("ONCE") && seed % 5 != 2); //TMP
+  const bool has_only_exactly_once = seed % 10 == 0;
   const bool has_exactly_once = has_only_exactly_once || seed % 5 == 2;
   if (seed % 20 == 0) {
     options.timestamp_sample_interval = kShortHour;

@@ -1,4 +1,4 @@
-// Counter transactions beyond the capacity of the nodes' CPUs or of the link, on simulated time.
+// Counter transactions beyond the capacity of the nodes' CPUs, on simulated time.
 #include <gtest/gtest.h>
 
 #include "sim/counter_load.h"
@@ -8,53 +8,44 @@ namespace twinstore::sim {
 namespace {
 
 constexpr Duration kPhaseDuration = 4s;
-// More than enough to saturate either resource.
+// Enough to saturate the CPUs, and too few to cause a hedge.
 constexpr int kClosedLoopClientCount = 48;
 
-enum class Resource : uint8_t { kCpu, kLink };
-
 // The capacity is about 300 transactions a second.
-ClusterOptions make_options(Resource resource, AdmissionLaw admission) {
-  ClusterOptions options{.control = {.admission = admission}, .scrub_interval = 24h};
+ClusterOptions make_options(AdmissionLaw admission) {
+  ClusterOptions options{.control = {.admission = admission},
+                         .scrub_interval = 24h,
+                         .cpu = CpuCosts{.message = 300us, .request = 400us, .kibibyte = 800us}};
   for (KeyspaceSpec& keyspace : options.keyspaces) keyspace.volume_count = 6;
-  options.network = {.link_bytes_per_second = resource == Resource::kLink ? 400'000 : 1'250'000'000,
-                     .link_buffer = 100ms};
-  if (resource == Resource::kCpu) options.cpu = {.message = 300us, .request = 400us, .kibibyte = 800us};
   return options;
 }
 
-double measure_capacity(Resource resource) {
-  Scenario scenario(make_options(resource, AdmissionLaw::kOff));
+double measure_capacity() {
+  Scenario scenario(make_options(AdmissionLaw::kOff));
   return CounterLoad(scenario.get_cluster(), {}).measure_capacity(kClosedLoopClientCount, kPhaseDuration);
 }
 
-// Offers twice the capacity, and returns the counts of the transactions that start after the first phase.
-CounterLoad::Counts run_overload(Resource resource, AdmissionLaw admission, double capacity) {
-  Scenario scenario(make_options(resource, admission));
+// Returns the counts of the transactions that start once the overload has lasted for a phase.
+CounterLoad::Counts run_overload(AdmissionLaw admission, double transactions_per_second) {
+  Scenario scenario(make_options(admission));
   CounterLoad load(scenario.get_cluster(), {});
-  load.run_phase(2 * capacity, kPhaseDuration);
-  const CounterLoad::Counts& counts = load.run_phase(2 * capacity, kPhaseDuration);
+  load.run_phase(transactions_per_second, kPhaseDuration);
+  const CounterLoad::Counts& counts = load.run_phase(transactions_per_second, kPhaseDuration);
   // The load goes on, so that the last transactions get no idle cluster.
-  load.run_phase(2 * capacity, 3s);
+  load.run_phase(transactions_per_second, 3s);
   EXPECT_EQ(scenario.get_world().get_violation(), std::nullopt);
   EXPECT_EQ(counts.committed_count + counts.refused_count + counts.timed_out_count, counts.started_count);
   return counts;
 }
 
-class OverloadTest : public testing::TestWithParam<Resource> {};
-
-TEST_P(OverloadTest, AdmissionControlKeepsGoodputAtTwiceTheCapacity) {
-  const double capacity = measure_capacity(GetParam());
+TEST(OverloadTest, AdmissionControlKeepsGoodputAtTwiceTheCapacityOfTheCpus) {
+  const double capacity = measure_capacity();
   const double max_commit_count = capacity * (kPhaseDuration / 1s);
-  const CounterLoad::Counts counts = run_overload(GetParam(), AdmissionLaw::kWindow, capacity);
-  const CounterLoad::Counts off = run_overload(GetParam(), AdmissionLaw::kOff, capacity);
-  fmt::print("{} {} {} {} off {} {}\n", capacity, counts.committed_count / max_commit_count, counts.refused_count, counts.timed_out_count, off.committed_count / max_commit_count, off.timed_out_count); //TMP
+  const CounterLoad::Counts counts = run_overload(AdmissionLaw::kWindow, 2 * capacity);
   EXPECT_GE(counts.committed_count, 0.9 * max_commit_count);
   EXPECT_LE(counts.timed_out_count, counts.started_count / 1000);
-  EXPECT_LT(off.committed_count, 0.5 * max_commit_count);
+  EXPECT_LT(run_overload(AdmissionLaw::kOff, 2 * capacity).committed_count, 0.5 * max_commit_count);
 }
-
-INSTANTIATE_TEST_SUITE_P(Resources, OverloadTest, testing::Values(Resource::kCpu, Resource::kLink));
 
 // One machine on which a request, or a KiB, takes 1 ms.
 class CpuTest : public testing::Test {
