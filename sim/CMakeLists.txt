@@ -1,10 +1,9 @@
 add_twinstore_library(sim twinstore_node twinstore_controller twinstore_client twinstore_check twinstore_storage)
 
 # blocking_process.cc replaces these functions in its threads.
-file(STRINGS blocking_process.cc wrapper_lines REGEX "__wrap_")
-string(REGEX MATCHALL "__wrap_[A-Za-z0-9_]+" wrappers "${wrapper_lines}")
-list(TRANSFORM wrappers REPLACE "__wrap_" "LINKER:--wrap=")
-target_link_options(twinstore_sim PUBLIC ${wrappers})
+file(STRINGS blocking_process.cc wrapper_lines REGEX "^WRAP_FUNCTION")
+list(TRANSFORM wrapper_lines REPLACE "^[^\"]*\"([^\"]*)\".*" "LINKER:--wrap=\\1")
+target_link_options(twinstore_sim PUBLIC ${wrapper_lines})
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS blocking_process.cc)
 
 foreach(directory cluster replication transaction admission node controller client)

@@ -93,14 +93,6 @@ FiberPointer start_fiber(Machine& machine, Task body) {
   return fiber;
 }
 
-// Returns false after a timeout.
-bool wait_on_futex(const unsigned* address, unsigned value, std::optional<Duration> timeout) {
-  if (*address != value) return true;
-  if (timeout && *timeout <= 0ns) return false;
-  wait_on_address(address, timeout);
-  return true;
-}
-
 }  // namespace
 
 BlockingProcess::BlockingProcess(Cluster& cluster, std::string name, SiteId site, Program program)
@@ -123,42 +115,40 @@ void BlockingProcess::crash() {
   std::erase_if(scheduler->fibers, is_own);
 }
 
-// The linker sends every call of SYMBOL in this program to the function that is labelled with the wrap
-// prefix, and resolves the label with the real prefix to libstdc++, libc or OpenSSL. CMakeLists.txt reads the
-// labels from this file.
+// Defines `name`, to which the linker sends every call of `symbol` in this program, and declares real_`name`,
+// which is the function of libstdc++, libc or OpenSSL. CMakeLists.txt reads the symbols from these lines.
+// clang-format off
+#define WRAP_FUNCTION(symbol, Return, name, ...)         \
+  Return real_##name(__VA_ARGS__) asm("__real_" symbol); \
+  Return name(__VA_ARGS__) asm("__wrap_" symbol);        \
+  Return name(__VA_ARGS__)
 
-void start_real_thread(std::thread* thread, std::thread::_State_ptr body, void (*dependency)()) asm(
-    "__real__ZNSt6thread15_M_start_threadESt10unique_ptrINS_6_StateESt14default_deleteIS1_EEPFvvE");
-void start_thread(std::thread* thread, std::thread::_State_ptr body, void (*dependency)()) asm(
-    "__wrap__ZNSt6thread15_M_start_threadESt10unique_ptrINS_6_StateESt14default_deleteIS1_EEPFvvE");
-void start_thread(std::thread* thread, std::thread::_State_ptr body, void (*dependency)()) {
+WRAP_FUNCTION("_ZNSt6thread15_M_start_threadESt10unique_ptrINS_6_StateESt14default_deleteIS1_EEPFvvE",
+              void, start_thread, std::thread* thread, std::thread::_State_ptr body, void (*dependency)()) {
   Machine* machine = get_current_machine();
-  if (machine == nullptr) return start_real_thread(thread, std::move(body), dependency);
-  const FiberPointer fiber = start_fiber(*machine, [body = std::shared_ptr(std::move(body))] { body->_M_run(); });
-  // A std::thread holds only its native handle. Here that is a reference to the fiber, which join_thread() frees.
-  static_assert(sizeof(std::thread) == sizeof(FiberPointer*));
-  *reinterpret_cast<FiberPointer**>(thread) = new FiberPointer(fiber);
+  if (machine == nullptr) return real_start_thread(thread, std::move(body), dependency);
+  const std::shared_ptr<std::thread::_State> shared_body = std::move(body);
+  // A std::thread holds only its native handle. Here that refers to the fiber, until join_thread() frees it.
+  static_assert(sizeof(std::thread) == sizeof(void*));
+  *reinterpret_cast<FiberPointer**>(thread) =
+      new FiberPointer(start_fiber(*machine, [shared_body] { shared_body->_M_run(); }));
 }
 
-void join_real_thread(std::thread* thread) asm("__real__ZNSt6thread4joinEv");
-void join_thread(std::thread* thread) asm("__wrap__ZNSt6thread4joinEv");
-void join_thread(std::thread* thread) {
-  if (get_current_machine() == nullptr) return join_real_thread(thread);
+WRAP_FUNCTION("_ZNSt6thread4joinEv", void, join_thread, std::thread* thread) {
+  if (get_current_machine() == nullptr) return real_join_thread(thread);
   const std::unique_ptr<FiberPointer> fiber(*reinterpret_cast<FiberPointer**>(thread));
   while (!(*fiber)->has_ended) wait_on_address(fiber->get());
   *reinterpret_cast<FiberPointer**>(thread) = nullptr;
 }
 
 // A future of std::async joins its thread inside std::call_once.
-int call_real_once(pthread_once_t* flag, void (*function)()) asm("__real_pthread_once");
-int call_once(pthread_once_t* flag, void (*function)()) asm("__wrap_pthread_once");
-int call_once(pthread_once_t* flag, void (*function)()) {
-  if (get_current_machine() == nullptr) return call_real_once(flag, function);
+WRAP_FUNCTION("pthread_once", int, call_once, pthread_once_t* flag, void (*function)()) {
+  if (get_current_machine() == nullptr) return real_call_once(flag, function);
   while (scheduler->running_once_flags.contains(flag)) wait_on_address(flag);
   // `function` may block, so it must not run inside libc.
   static thread_local bool is_first_call = false;
   is_first_call = false;
-  const int status = call_real_once(flag, [] { is_first_call = true; });
+  const int status = real_call_once(flag, [] { is_first_call = true; });
   if (!is_first_call) return status;
   scheduler->running_once_flags.insert(flag);
   function();
@@ -167,90 +157,80 @@ int call_once(pthread_once_t* flag, void (*function)()) {
   return status;
 }
 
-// A future calls this one only without a timeout, unless its deadline is on the wall clock.
-bool wait_on_real_futex(void* futex, unsigned* address, unsigned value, bool has_timeout, std::chrono::seconds,
-                        std::chrono::nanoseconds) asm(
-    "__real__ZNSt28__atomic_futex_unsigned_base19_M_futex_wait_untilEPjjbNSt6chrono8durationIlSt5ratioILl1ELl1EEEENS2_IlS3_ILl1ELl1000000000EEEE");
-bool wait_on_untimed_futex(void* futex, unsigned* address, unsigned value, bool has_timeout, std::chrono::seconds,
-                        std::chrono::nanoseconds) asm(
-    "__wrap__ZNSt28__atomic_futex_unsigned_base19_M_futex_wait_untilEPjjbNSt6chrono8durationIlSt5ratioILl1ELl1EEEENS2_IlS3_ILl1ELl1000000000EEEE");
-bool wait_on_untimed_futex(void* futex, unsigned* address, unsigned value, bool has_timeout,
-                           std::chrono::seconds seconds, std::chrono::nanoseconds nanoseconds) {
-  if (get_current_machine() == nullptr) return wait_on_real_futex(futex, address, value, has_timeout, seconds, nanoseconds);
+// A future calls this one without a timeout, unless its deadline is on the wall clock.
+WRAP_FUNCTION("_ZNSt28__atomic_futex_unsigned_base19_M_futex_wait_untilEPjjbNSt6chrono8durationIlSt5ratioILl1ELl1EEEENS2_IlS3_ILl1ELl1000000000EEEE",
+              bool, wait_on_futex, void* futex, unsigned* address, unsigned value, bool has_timeout,
+              std::chrono::seconds seconds, Duration nanoseconds) {
+  if (get_current_machine() == nullptr)
+    return real_wait_on_futex(futex, address, value, has_timeout, seconds, nanoseconds);
   TWINSTORE_CHECK(!has_timeout);
-  return wait_on_futex(address, value, std::nullopt);
+  if (*address == value) wait_on_address(address);
+  return true;
 }
 
-bool wait_on_real_timed_futex(void* futex, unsigned* address, unsigned value, bool has_timeout, std::chrono::seconds,
-                        std::chrono::nanoseconds) asm(
-    "__real__ZNSt28__atomic_futex_unsigned_base26_M_futex_wait_until_steadyEPjjbNSt6chrono8durationIlSt5ratioILl1ELl1EEEENS2_IlS3_ILl1ELl1000000000EEEE");
-bool wait_on_timed_futex(void* futex, unsigned* address, unsigned value, bool has_timeout, std::chrono::seconds,
-                        std::chrono::nanoseconds) asm(
-    "__wrap__ZNSt28__atomic_futex_unsigned_base26_M_futex_wait_until_steadyEPjjbNSt6chrono8durationIlSt5ratioILl1ELl1EEEENS2_IlS3_ILl1ELl1000000000EEEE");
-bool wait_on_timed_futex(void* futex, unsigned* address, unsigned value, bool has_timeout,
-                         std::chrono::seconds seconds, std::chrono::nanoseconds nanoseconds) {
-  if (get_current_machine() == nullptr) return wait_on_real_timed_futex(futex, address, value, has_timeout, seconds, nanoseconds);
+// Returns false after the deadline.
+WRAP_FUNCTION("_ZNSt28__atomic_futex_unsigned_base26_M_futex_wait_until_steadyEPjjbNSt6chrono8durationIlSt5ratioILl1ELl1EEEENS2_IlS3_ILl1ELl1000000000EEEE",
+              bool, wait_on_futex_until, void* futex, unsigned* address, unsigned value, bool has_timeout,
+              std::chrono::seconds seconds, Duration nanoseconds) {
+  const Machine* machine = get_current_machine();
+  if (machine == nullptr)
+    return real_wait_on_futex_until(futex, address, value, has_timeout, seconds, nanoseconds);
   TWINSTORE_CHECK(has_timeout);
-  return wait_on_futex(address, value, seconds + nanoseconds - get_current_machine()->now());
+  if (*address != value) return true;
+  const Duration timeout = seconds + nanoseconds - machine->now();
+  if (timeout > 0ns) wait_on_address(address, timeout);
+  return timeout > 0ns;
 }
 
-void notify_real_futex(unsigned* address) asm("__real__ZNSt28__atomic_futex_unsigned_base19_M_futex_notify_allEPj");
-void notify_futex(unsigned* address) asm("__wrap__ZNSt28__atomic_futex_unsigned_base19_M_futex_notify_allEPj");
-void notify_futex(unsigned* address) {
+WRAP_FUNCTION("_ZNSt28__atomic_futex_unsigned_base19_M_futex_notify_allEPj",
+              void, notify_futex, unsigned* address) {
   wake_fibers(address);
-  notify_real_futex(address);
+  real_notify_futex(address);
 }
 
-void wait_on_real_condition(std::condition_variable* condition, std::unique_lock<std::mutex>& lock) asm(
-    "__real__ZNSt18condition_variable4waitERSt11unique_lockISt5mutexE");
-void wait_on_condition(std::condition_variable* condition, std::unique_lock<std::mutex>& lock) asm(
-    "__wrap__ZNSt18condition_variable4waitERSt11unique_lockISt5mutexE");
-void wait_on_condition(std::condition_variable* condition, std::unique_lock<std::mutex>& lock) {
-  if (get_current_machine() == nullptr) return wait_on_real_condition(condition, lock);
+WRAP_FUNCTION("_ZNSt18condition_variable4waitERSt11unique_lockISt5mutexE",
+              void, wait_on_condition, std::condition_variable* condition, std::unique_lock<std::mutex>& lock) {
+  if (get_current_machine() == nullptr) return real_wait_on_condition(condition, lock);
   lock.unlock();
   wait_on_address(condition);
   lock.lock();
 }
 
-void notify_real_condition(std::condition_variable* condition) asm("__real__ZNSt18condition_variable10notify_allEv");
-void notify_condition(std::condition_variable* condition) asm("__wrap__ZNSt18condition_variable10notify_allEv");
-void notify_condition(std::condition_variable* condition) {
-  get_current_machine() != nullptr ? wake_fibers(condition) : notify_real_condition(condition);
+WRAP_FUNCTION("_ZNSt18condition_variable10notify_allEv",
+              void, notify_condition, std::condition_variable* condition) {
+  wake_fibers(condition);
+  real_notify_condition(condition);
 }
 
-int sleep_in_real_time(const timespec* duration, timespec* remainder) asm("__real_nanosleep");
-int sleep_for(const timespec* duration, timespec* remainder) asm("__wrap_nanosleep");
-int sleep_for(const timespec* duration, timespec* remainder) {
-  if (get_current_machine() == nullptr) return sleep_in_real_time(duration, remainder);
+WRAP_FUNCTION("nanosleep", int, sleep_for, const timespec* duration, timespec* remainder) {
+  if (get_current_machine() == nullptr) return real_sleep_for(duration, remainder);
   wait_on_address(nullptr, duration->tv_sec * 1s + duration->tv_nsec * 1ns);
   return 0;
 }
 
-std::chrono::steady_clock::time_point read_real_steady_clock() asm("__real__ZNSt6chrono3_V212steady_clock3nowEv");
-std::chrono::steady_clock::time_point read_steady_clock() asm("__wrap__ZNSt6chrono3_V212steady_clock3nowEv");
-std::chrono::steady_clock::time_point read_steady_clock() {
-  if (get_current_machine() == nullptr) return read_real_steady_clock();
-  return std::chrono::steady_clock::time_point(get_current_machine()->now());
+WRAP_FUNCTION("_ZNSt6chrono3_V212steady_clock3nowEv",
+              std::chrono::steady_clock::time_point, read_steady_clock) {
+  const Machine* machine = get_current_machine();
+  return machine == nullptr ? real_read_steady_clock() : std::chrono::steady_clock::time_point(machine->now());
 }
 
-std::chrono::system_clock::time_point read_real_wall_clock() asm("__real__ZNSt6chrono3_V212system_clock3nowEv");
-std::chrono::system_clock::time_point read_wall_clock() asm("__wrap__ZNSt6chrono3_V212system_clock3nowEv");
-std::chrono::system_clock::time_point read_wall_clock() {
-  if (get_current_machine() == nullptr) return read_real_wall_clock();
-  return std::chrono::system_clock::time_point(get_current_machine()->get_wall_micros() * 1us);
+WRAP_FUNCTION("_ZNSt6chrono3_V212system_clock3nowEv", std::chrono::system_clock::time_point, read_wall_clock) {
+  const Machine* machine = get_current_machine();
+  if (machine == nullptr) return real_read_wall_clock();
+  return std::chrono::system_clock::time_point(machine->get_wall_micros() * 1us);
 }
 
-int generate_real_random_bytes(unsigned char* bytes, int count) asm("__real_RAND_bytes");
-int generate_random_bytes(unsigned char* bytes, int count) asm("__wrap_RAND_bytes");
-int generate_random_bytes(unsigned char* bytes, int count) {
-  if (get_current_machine() == nullptr) return generate_real_random_bytes(bytes, count);
-  std::generate_n(bytes, count, [] { return get_current_machine()->generate_random(); });
+WRAP_FUNCTION("RAND_bytes", int, generate_random_bytes, unsigned char* bytes, int count) {
+  Machine* machine = get_current_machine();
+  if (machine == nullptr) return real_generate_random_bytes(bytes, count);
+  std::generate_n(bytes, count, [&] { return machine->generate_random(); });
   return 1;
 }
 
 // A backup's files need not survive the simulation, and a real sync takes longer than a seed.
-int sync_real_file(int descriptor) asm("__real_fsync");
-int sync_file(int descriptor) asm("__wrap_fsync");
-int sync_file(int descriptor) { return get_current_machine() != nullptr ? 0 : sync_real_file(descriptor); }
+WRAP_FUNCTION("fsync", int, sync_file, int descriptor) {
+  return get_current_machine() == nullptr ? real_sync_file(descriptor) : 0;
+}
+// clang-format on
 
 }  // namespace twinstore::sim
