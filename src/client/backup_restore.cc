@@ -119,6 +119,7 @@ v1::Restore describe_restore(const RestoreSource& source, ExistingRecords existi
     restore.set_source_version(comparison.newest_version);
   restore.set_has_old_outcomes(comparison.has_old_outcomes);
   restore.set_keeps_existing(existing == ExistingRecords::kKeep);
+  restore.set_refuses_existing(existing == ExistingRecords::kRefuse);
   return restore;
 }
 

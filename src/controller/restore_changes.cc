@@ -30,6 +30,11 @@ void note_old_outcomes(const v1::Restore& restore, wire::ClusterSettings& settin
   settings.clear_format5_sample_count();
 }
 
+std::string_view describe_mode(const v1::Restore& restore) {
+  if (restore.refuses_existing()) return "adding missing records, and failing if an existing one differs";
+  return restore.keeps_existing() ? "keeping existing records" : "replacing existing records";
+}
+
 }  // namespace
 
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
@@ -52,12 +57,12 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   if (restore.records_version() != 0) return make_dropped_restore_error();
   note_old_outcomes(restore, settings);
   AdminChange change{.event_code = "RESTORE_STARTED",
-                     .description = fmt::format("Restore {} to version {} of {}, {} existing records",
-                                                describe_keys(restore), restore.source_version(),
+                     .description = fmt::format("Restore {} to version {} of {}, {}", describe_keys(restore),
+                                                restore.source_version(),
                                                 restore.source_cluster_id().empty()
                                                     ? "another keyspace"
                                                     : "cluster " + quote_text(restore.source_cluster_id()),
-                                                restore.keeps_existing() ? "keeping" : "replacing")};
+                                                describe_mode(restore))};
   return record_restore(*change.update.mutable_settings() = std::move(settings), restore).map([&] {
     return change;
   });

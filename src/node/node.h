@@ -7,12 +7,13 @@
 #include "admission/link_delay_detector.h"
 #include "admission/repair_pacer.h"
 #include "cluster/map_follower.h"
-#include "common/timing.h"
+#include "cluster/settings_follower.h"
 #include "node/api_service.h"
 #include "node/change_coordinator.h"
 #include "node/change_server.h"
 #include "node/outcome_writer.h"
 #include "node/pause_tracker.h"
+#include "node/readiness.h"
 #include "node/space_guard.h"
 #include "node/statistics_collector.h"
 #include "node/transaction_service.h"
@@ -28,13 +29,13 @@ struct NodeOptions {
   std::vector<DiskId> disks;
   // The caller has given their addresses to the transport.
   std::vector<PeerId> controllers;
-  Timing timing;
-  ControlOptions control;
+  FileSettings file_settings;
   CommitLimits commit_limits;
-  Duration scrub_interval = std::chrono::days(7);
   // Returns NodeStatistics.certificate_expiry_seconds.
   std::function<int64_t()> get_certificate_expiry = [] { return 0; };
   ReadLog::Appender append_read_log;
+  // Whether to use it although the cluster does not require a read log.
+  bool has_own_read_log = false;
 };
 
 // A storage node: holds replicas, serves clients and coordinates transactions. It does no I/O of its
@@ -55,6 +56,7 @@ class Node final : public PeerHandler, private RecordBackend {
  private:
   [[nodiscard]] bool is_suspended() const override;
   [[nodiscard]] bool is_slow() const override;
+  std::optional<std::string> find_service_obstacle() override { return readiness_.find_obstacle(); }
   [[nodiscard]] bool is_map_recent() override;
   void confirm_map(RequestContext context, Completion<> done) override;
   void wait_for_map_propagation(RequestContext context, Revision revision, Completion<> done) override;
@@ -73,7 +75,8 @@ class Node final : public PeerHandler, private RecordBackend {
 
   void handle_map_update(const wire::MapUpdate& update);
   void handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat);
-  void repeat(Duration interval, void (Node::*method)());
+  void apply_settings();
+  void repeat(Duration interval, void (Node::*method)(), const Lifetime& lifetime);
   void tick();
   // Answers a request in time whose deadline may come before the next periodic tick.
   void schedule_deadline_tick(const RequestContext& request);
@@ -88,6 +91,8 @@ class Node final : public PeerHandler, private RecordBackend {
   Runtime& runtime_;
   Transport& transport_;
   MapFollower map_follower_;
+  SettingsFollower settings_;
+  const Timing& timing_ = settings_.get_timing();
   HybridClock clock_;
   ElapsedClock elapsed_clock_{runtime_};
   LeaseTable leases_;
@@ -113,12 +118,16 @@ class Node final : public PeerHandler, private RecordBackend {
   ChangeCoordinator changes_{context_};
   ReplicaScrubber scrubber_;
   ServiceMonitor service_{context_, volumes_, admission_};
+  Readiness readiness_{runtime_, context_.map, leases_};
   StatisticsCollector statistics_;
   AdminForwarder admin_forwarder_;
   ApiService api_service_;
   // Messages that need a later map revision.
   MessageQueue early_messages_;
   uint64_t report_sequence_ = 0;
+  // The interval of the timers that `heartbeat_lifetime_` binds.
+  Duration heartbeat_interval_{};
+  Lifetime heartbeat_lifetime_;
   Lifetime lifetime_;
 };
 
