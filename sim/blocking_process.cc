@@ -84,7 +84,8 @@ void run_current_fiber() {
 // It first runs in a later event.
 FiberPointer start_fiber(Machine& machine, Task body) {
   if (scheduler == nullptr) scheduler = new Scheduler();
-  const FiberPointer fiber = scheduler->fibers.emplace_back(std::make_shared<Fiber>(&machine, std::move(body)));
+  const FiberPointer fiber =
+      scheduler->fibers.emplace_back(std::make_shared<Fiber>(&machine, std::move(body)));
   getcontext(&fiber->context);
   fiber->context.uc_stack = {.ss_sp = fiber->stack.get(), .ss_size = kStackBytes};
   fiber->context.uc_link = &scheduler->simulation_context;

@@ -5,10 +5,10 @@
 
 namespace twinstore::sim {
 
-// Runs a blocking program, such as a restore, on a machine of its own. Its threads are fibers, which run one at a
-// time inside events of the simulation. Their futures, condition variables, joins, sleeps, clocks and random bytes
-// use the machine, so a run is deterministic. A thread must hold no mutex while it blocks.
-// The process must outlive the simulation's last event.
+// Runs a blocking program, such as a restore, on a machine of its own. Its threads are fibers, which run one
+// at a time inside events of the simulation. Their futures, condition variables, joins, sleeps, clocks and
+// random bytes use the machine, so a run is deterministic. A thread must hold no mutex while it blocks. The
+// process must outlive the simulation's last event.
 class BlockingProcess {
  public:
   // The client has an admin token.

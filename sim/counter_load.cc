@@ -14,7 +14,8 @@ constexpr int kMaxStormRetryCount = 3;
 
 CounterLoad::CounterLoad(Cluster& cluster, CounterLoadOptions options)
     : cluster_(cluster), world_(cluster.get_world()), random_(world_.get_random()), options_(options) {
-  for (int index = 0; index < options.office_count; ++index) clients_.push_back(&cluster.add_client(index % 2));
+  for (int index = 0; index < options.office_count; ++index)
+    clients_.push_back(&cluster.add_client(index % 2));
 }
 
 template <typename Response>
@@ -49,7 +50,8 @@ void CounterLoad::start_transaction(Counts& counts, const Task& done) {
     if (result) {
       ++counts.committed_count;
     } else {
-      ++(result.error().code == ErrorCode::kResourceExhausted ? counts.refused_count : counts.timed_out_count);
+      ++(result.error().code == ErrorCode::kResourceExhausted ? counts.refused_count
+                                                              : counts.timed_out_count);
     }
     done();
   };
@@ -57,8 +59,8 @@ void CounterLoad::start_transaction(Counts& counts, const Task& done) {
   send_request<v1::GetResponse>(std::bind_front(&Client::get, &client, read), deadline, 0,
                                 [=, this, &client](const Result<v1::GetResponse>& response) {
                                   if (!response) return finish(response);
-                                  send_request<v1::CommitResponse>(std::bind_front(&Client::commit, &client, commit),
-                                                                   deadline, 0, finish);
+                                  send_request<v1::CommitResponse>(
+                                      std::bind_front(&Client::commit, &client, commit), deadline, 0, finish);
                                 });
 }
 
@@ -66,7 +68,8 @@ const CounterLoad::Counts& CounterLoad::run_phase(double transactions_per_second
   Counts& counts = phases_.emplace_back();
   const Time end = world_.now() + duration;
   while (!world_.get_violation()) {
-    const auto interval = std::chrono::ceil<Duration>(-std::log1p(-random_.draw_fraction()) / transactions_per_second * 1s);
+    const auto interval =
+        std::chrono::ceil<Duration>(-std::log1p(-random_.draw_fraction()) / transactions_per_second * 1s);
     world_.run_for(std::min(interval, end - world_.now()));
     if (world_.now() >= end) break;
     start_transaction(counts, [] {});

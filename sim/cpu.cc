@@ -49,7 +49,8 @@ void Cpu::request_run() {
 std::deque<Cpu::BackgroundTask>* Cpu::find_background_queue() {
   std::deque<BackgroundTask>* first = nullptr;
   for (auto& queue : background_queues_) {
-    if (!queue.empty() && (first == nullptr || queue.front().deadline < first->front().deadline)) first = &queue;
+    if (!queue.empty() && (first == nullptr || queue.front().deadline < first->front().deadline))
+      first = &queue;
   }
   return first;
 }
@@ -81,7 +82,8 @@ void Cpu::sample_load() {
   const auto finish_sample = [this, start = world_.now(), earlier_time = charged_time_] {
     const Duration elapsed = world_.now() - start;
     const double weight = std::min(elapsed * 1.0 / kLoadWindow, 0.5);
-    load_.busy_fraction += weight * (std::min((charged_time_ - earlier_time) * 1.0 / elapsed, 1.0) - load_.busy_fraction);
+    load_.busy_fraction +=
+        weight * (std::min((charged_time_ - earlier_time) * 1.0 / elapsed, 1.0) - load_.busy_fraction);
     const Duration delay = std::min<Duration>(elapsed - kLoadSampleInterval, 2 * kLoadWindow);
     load_.queueing_delay += std::chrono::duration_cast<Duration>(weight * (delay - load_.queueing_delay));
     sample_load();

@@ -100,10 +100,11 @@ struct Replay {
       const auto owner = key_transactions.find(mutation.key());
       if (owner == key_transactions.end()) continue;
       TransactionHistory& history = histories[owner->second];
-      const auto [entry, is_first] = changed_effects.try_emplace(owner->second, history.effects.get_last_value());
+      const auto [entry, is_first] =
+          changed_effects.try_emplace(owner->second, history.effects.get_last_value());
       if (is_first && commit.transaction_id.starts_with(model.transactions[owner->second].id)) {
-        history.executions.push_back(
-            {commit.time, commit.version, static_cast<int>(operand - 1), entry->second, history.last_change_time});
+        history.executions.push_back({commit.time, commit.version, static_cast<int>(operand - 1),
+                                      entry->second, history.last_change_time});
       }
       entry->second[mutation.key()] = static_cast<int>(record.value % Model::kUndoDelta - 1);
       if (record.version == 0) entry->second.erase(mutation.key());
@@ -117,13 +118,15 @@ struct Replay {
   template <typename Predicate>
   bool has_record_within(const std::string& key, Time start, Time end, const Predicate& predicate) const {
     const auto found = records.find(key);
-    return found == records.end() ? predicate(Record()) : found->second.has_value_within(start, end, predicate);
+    return found == records.end() ? predicate(Record())
+                                  : found->second.has_value_within(start, end, predicate);
   }
 
   // The version that a condition of the commit with `commit_version` finds.
   [[nodiscard]] Timestamp find_version_before(const std::string& key, Timestamp commit_version) const {
     const auto next = record_versions.lower_bound({key, commit_version});
-    return next != record_versions.begin() && std::prev(next)->first.first == key ? std::prev(next)->second : 0;
+    return next != record_versions.begin() && std::prev(next)->first.first == key ? std::prev(next)->second
+                                                                                  : 0;
   }
 
   // By key and commit version.
@@ -154,7 +157,8 @@ class TransactionChecker {
     }
     for (const Call* call : history_.calls) {
       if (call->end >= expiry) continue;
-      if (const Violation violation = check_reply(*call)) return fmt::format("{}, {}", call->describe(), *violation);
+      if (const Violation violation = check_reply(*call))
+        return fmt::format("{}, {}", call->describe(), *violation);
     }
     return std::nullopt;
   }
@@ -174,7 +178,8 @@ class TransactionChecker {
     for (const Call* call : history_.calls) {
       if (!is_stored_before(*call) || !is_kept(*call, execution.time)) continue;
       if (call->reply == Reply::kAborted) return "but the transaction was aborted";
-      if (call->reply == Reply::kConditionFailed) min_attempt = std::max(min_attempt, call->response.next_attempt());
+      if (call->reply == Reply::kConditionFailed)
+        min_attempt = std::max(min_attempt, call->response.next_attempt());
     }
     const auto may_have_run = [&](const Call* call) {
       const auto has_held = [&](const v1::Condition& condition) {
@@ -206,7 +211,8 @@ class TransactionChecker {
         return "but no other variant was wholly in effect";
       case Reply::kFailedPrecondition:
         // A lookup by key takes requests with different first names for different transactions.
-        if (!call.key.empty() && transaction_.outcome_key.ends_with('/') && has_any_effect(call.start, call.end))
+        if (!call.key.empty() && transaction_.outcome_key.ends_with('/') &&
+            has_any_effect(call.start, call.end))
           return std::nullopt;
         if (may_be_uncertain(call)) return std::nullopt;
         return "but no restore has reverted only a part of it, or was unfinished";
@@ -218,7 +224,8 @@ class TransactionChecker {
   }
 
   [[nodiscard]] Violation check_committed(const Call& call) const {
-    const auto execution = std::ranges::find(history_.executions, call.response.version(), &Execution::version);
+    const auto execution =
+        std::ranges::find(history_.executions, call.response.version(), &Execution::version);
     if (execution == history_.executions.end()) return "but the transaction has no commit with that version";
     if (call.variant != Model::kNoVariant && call.variant != execution->variant)
       return fmt::format("but that commit is of variant {}", execution->variant);
@@ -248,15 +255,16 @@ class TransactionChecker {
     bool is_explained = call.reply == Reply::kNotFound;
     for (const Call* other : history_.calls) {
       if (other->end < call.start && is_kept(*other, call.end) && !has_any_effect(other->start, call.end)) {
-        if (other->reply == Reply::kAborted && call.reply != Reply::kAborted) return "but it had been aborted";
+        if (other->reply == Reply::kAborted && call.reply != Reply::kAborted)
+          return "but it had been aborted";
         if (other->reply == Reply::kConditionFailed && call.reply != Reply::kAborted &&
             call.response.next_attempt() < other->response.next_attempt())
           return fmt::format("but an earlier reply had nextAttempt {}", other->response.next_attempt());
       }
       if (other->start > call.end) continue;
-      is_explained |= call.reply == Reply::kAborted
-                          ? other->kind == Call::Kind::kAbort
-                          : other->attempt + 1 == call.response.next_attempt() && may_have_failed(*other, call.end);
+      is_explained |= call.reply == Reply::kAborted ? other->kind == Call::Kind::kAbort
+                                                    : other->attempt + 1 == call.response.next_attempt() &&
+                                                          may_have_failed(*other, call.end);
     }
     if (!is_explained) return "but no request can have stored that";
     if (call.reply == Reply::kAborted) TWINSTORE_PROBE("sim.once_aborted");
@@ -316,7 +324,8 @@ class TransactionChecker {
       const auto [first_key, last_key] = std::ranges::minmax(keys);
       const bool overlaps_range = restore.range.start <= last_key && first_key < restore.range.end;
       if (key_bytes > kMaxListedKeyBytes && overlaps_range &&
-          (restore.end >= call.start || restore.may_leave_uncertainty || !std::ranges::all_of(keys, is_restored)))
+          (restore.end >= call.start || restore.may_leave_uncertainty ||
+           !std::ranges::all_of(keys, is_restored)))
         return true;
       ++execution_count;
     }
@@ -348,10 +357,12 @@ class TransactionChecker {
   }
   // These tell whether that is so at some time in the interval.
   [[nodiscard]] bool has_no_effect(Time start, Time end) const {
-    return history_.effects.has_value_within(start, end, [](const Effects& effects) { return effects.empty(); });
+    return history_.effects.has_value_within(start, end,
+                                             [](const Effects& effects) { return effects.empty(); });
   }
   [[nodiscard]] bool has_any_effect(Time start, Time end) const {
-    return history_.effects.has_value_within(start, end, [](const Effects& effects) { return !effects.empty(); });
+    return history_.effects.has_value_within(start, end,
+                                             [](const Effects& effects) { return !effects.empty(); });
   }
 
   const Model& model_;
@@ -381,10 +392,11 @@ void ExactlyOnceModel::Call::finish(const Result<v1::CommitResponse>& result, Ti
   end = now;
   if (result) {
     response = *result;
-    static const std::map<v1::Outcome, Reply> kReplies = {{v1::OUTCOME_COMMITTED, Reply::kCommitted},
-                                                          {v1::OUTCOME_CONDITION_FAILED, Reply::kConditionFailed},
-                                                          {v1::OUTCOME_ABORTED, Reply::kAborted},
-                                                          {v1::OUTCOME_NOT_FOUND, Reply::kNotFound}};
+    static const std::map<v1::Outcome, Reply> kReplies = {
+        {v1::OUTCOME_COMMITTED, Reply::kCommitted},
+        {v1::OUTCOME_CONDITION_FAILED, Reply::kConditionFailed},
+        {v1::OUTCOME_ABORTED, Reply::kAborted},
+        {v1::OUTCOME_NOT_FOUND, Reply::kNotFound}};
     reply = kReplies.at(result->outcome());
     return;
   }
@@ -401,8 +413,8 @@ void ExactlyOnceModel::Call::finish(const Result<v1::CommitResponse>& result, Ti
 std::string ExactlyOnceModel::Call::describe() const {
   constexpr std::array kKindNames = {"Commit", "lookup", "abort", "helper"};
   return fmt::format("the {} from {:.6f} to {:.6f} s (variant {}, attempt {}) got {{{:.300}}}",
-                     kKindNames.at(static_cast<size_t>(kind)), to_seconds(start), to_seconds(end), variant, attempt,
-                     error_message + response.ShortDebugString());
+                     kKindNames.at(static_cast<size_t>(kind)), to_seconds(start), to_seconds(end), variant,
+                     attempt, error_message + response.ShortDebugString());
 }
 
 Violation ExactlyOnceModel::find_violation(const std::vector<LoggedCommit>& commits) const {

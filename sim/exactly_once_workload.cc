@@ -33,7 +33,8 @@ std::string get_keyspace_prefix(const std::string& key) { return std::string(get
 // Every request of the workload is valid for its token.
 void check_validity(World& world, const Result<v1::CommitResponse>& result) {
   if (result) return;
-  if (result.error().code == ErrorCode::kInvalidArgument || result.error().code == ErrorCode::kPermissionDenied)
+  if (result.error().code == ErrorCode::kInvalidArgument ||
+      result.error().code == ErrorCode::kPermissionDenied)
     world.report_violation("api: a valid request was refused: {}", result.error().message);
 }
 
@@ -47,7 +48,8 @@ ExactlyOnceWorkload::ExactlyOnceWorkload(Scenario& scenario, ExactlyOnceOptions 
       model_(kRetentionHours * scenario.get_cluster().get_options().timestamp_sample_interval) {
   const std::vector<KeyspaceSpec>& keyspaces = scenario.get_cluster().get_options().keyspaces;
   for (int region = 0; region < kRegionCount; ++region)
-    regions_.push_back(fmt::format("{}{}/{}/", keyspaces[region % keyspaces.size()].name, kExactlyOnceKeyMarker, region));
+    regions_.push_back(
+        fmt::format("{}{}/{}/", keyspaces[region % keyspaces.size()].name, kExactlyOnceKeyMarker, region));
   guard_key_ = fmt::format("{}{}-guard", random_.choose(keyspaces).name, kExactlyOnceKeyMarker);
   create_tokens();
   add_transaction();
@@ -57,7 +59,8 @@ ExactlyOnceWorkload::ExactlyOnceWorkload(Scenario& scenario, ExactlyOnceOptions 
   if (!options.restore_interval) return;
   std::vector<std::string> prefixes = regions_;
   for (const KeyspaceSpec& keyspace : keyspaces)
-    prefixes.push_back(fmt::format("{}{}/", keyspace.name, options.restores_all_keys ? "" : kExactlyOnceKeyMarker));
+    prefixes.push_back(
+        fmt::format("{}{}/", keyspace.name, options.restores_all_keys ? "" : kExactlyOnceKeyMarker));
   if (options.restores_all_keys) prefixes.emplace_back();
   operator_.emplace(scenario.get_cluster(), model_, std::move(prefixes), *options.restore_interval);
 }
@@ -92,26 +95,30 @@ void ExactlyOnceWorkload::create_tokens() {
   }
 }
 
-void ExactlyOnceWorkload::add_caller(const std::string& token, uint32_t region_mask, uint32_t keyspace_region_mask) {
+void ExactlyOnceWorkload::add_caller(const std::string& token, uint32_t region_mask,
+                                     uint32_t keyspace_region_mask) {
   Cluster& cluster = scenario_.get_cluster();
   const SiteId site = callers_.size() % 2;
   ClientConfig config = cluster.make_client_config(site);
   config.token = token;
   config.office = callers_.empty() ? "admin" : token;
-  callers_.push_back({region_mask, keyspace_region_mask,
-                      std::make_unique<ObservedClient>(cluster, model_, config, site, options_.duplicate_probability)});
+  callers_.push_back(
+      {region_mask, keyspace_region_mask,
+       std::make_unique<ObservedClient>(cluster, model_, config, site, options_.duplicate_probability)});
 }
 
 void ExactlyOnceWorkload::add_transaction() {
   const size_t index = plans_.size();
   const auto make_key = [&](int region) { return fmt::format("{}{:03}", regions_[region], index); };
   const int home_region = static_cast<int>(random_.draw_index(kRegionCount));
-  Plan plan{.naming = random_.choose({Naming::kOutcomeKey, Naming::kOutcomeKey, Naming::kLibraryKey, Naming::kKeyspace}),
+  Plan plan{.naming = random_.choose(
+                {Naming::kOutcomeKey, Naming::kOutcomeKey, Naming::kLibraryKey, Naming::kKeyspace}),
             .first_key = make_key(home_region),
-.home_mask = 1U << home_region};
+            .home_mask = 1U << home_region};
   // The "-" keeps an id from being the prefix of another.
-  ExactlyOnceModel::Transaction transaction{.id = fmt::format("once{}-", index), .outcome_key = plan.first_key,
- .has_other_names = plan.naming != Naming::kOutcomeKey};
+  ExactlyOnceModel::Transaction transaction{.id = fmt::format("once{}-", index),
+                                            .outcome_key = plan.first_key,
+                                            .has_other_names = plan.naming != Naming::kOutcomeKey};
   if (plan.naming == Naming::kKeyspace) {
     transaction.outcome_key = get_keyspace_prefix(plan.first_key);
   } else if (plan.naming == Naming::kOutcomeKey && random_.draw_chance(0.4)) {
@@ -136,7 +143,8 @@ void ExactlyOnceWorkload::add_transaction() {
     v1::CommitRequest& request = plan.requests.emplace_back();
     for (const std::string& key : keys) {
       add_increment(request, key, variant + 1, random_.draw_chance(0.3));
-      if (random_.draw_chance(0.3)) request.mutable_mutations()->rbegin()->mutable_put()->set_integer(variant + 1);
+      if (random_.draw_chance(0.3))
+        request.mutable_mutations()->rbegin()->mutable_put()->set_integer(variant + 1);
     }
     plan.region_masks.push_back(mask);
   }
@@ -156,7 +164,8 @@ void ExactlyOnceWorkload::schedule_call() {
 
 void ExactlyOnceWorkload::start_call(Task done) {
   if (random_.draw_chance(0.12)) add_transaction();
-  const size_t count = random_.draw_chance(0.5) ? plans_.size() : std::min(plans_.size(), kRecentTransactionCount);
+  const size_t count =
+      random_.draw_chance(0.5) ? plans_.size() : std::min(plans_.size(), kRecentTransactionCount);
   const size_t index = plans_.size() - 1 - random_.draw_index(count);
   const double choice = random_.draw_fraction();
   if (choice < 0.45) return send_commit(index, std::move(done));
@@ -187,8 +196,10 @@ int ExactlyOnceWorkload::draw_variant() {
 ExactlyOnceWorkload::Caller& ExactlyOnceWorkload::draw_caller(size_t index, int variant) {
   std::vector<Caller*> callers;
   for (Caller& caller : callers_) {
-    const uint32_t mask = plans_[index].naming == Naming::kKeyspace ? caller.keyspace_region_mask : caller.region_mask;
-    if (is_subset(plans_[index].region_masks[variant] | plans_[index].home_mask, mask)) callers.push_back(&caller);
+    const uint32_t mask =
+        plans_[index].naming == Naming::kKeyspace ? caller.keyspace_region_mask : caller.region_mask;
+    if (is_subset(plans_[index].region_masks[variant] | plans_[index].home_mask, mask))
+      callers.push_back(&caller);
   }
   return *random_.choose(callers);
 }
@@ -204,8 +215,10 @@ void ExactlyOnceWorkload::send_commit(size_t index, Task done) {
   v1::CommitRequest request = plan.requests[variant];
   request.set_transaction_id(model_.transactions[index].id);
   if (random_.draw_chance(0.3)) std::ranges::reverse(*request.mutable_mutations());
-  if (random_.draw_chance(0.7)) add_condition(request, guard_key_, random_.draw_chance(0.7) ? 0 : guard_version_);
-  request.set_attempt(random_.draw_chance(0.6) ? plan.next_attempt : random_.draw_index(plan.next_attempt + 2));
+  if (random_.draw_chance(0.7))
+    add_condition(request, guard_key_, random_.draw_chance(0.7) ? 0 : guard_version_);
+  request.set_attempt(random_.draw_chance(0.6) ? plan.next_attempt
+                                               : random_.draw_index(plan.next_attempt + 2));
 
   if (plan.naming == Naming::kOutcomeKey) {
     request.set_outcome_key(model_.transactions[index].outcome_key);
@@ -226,7 +239,8 @@ void ExactlyOnceWorkload::send_commit(size_t index, Task done) {
         if (response) plan.next_attempt = std::max(plan.next_attempt, response->next_attempt());
         if (!is_forbidden) check_validity(world_, response);
         if (is_forbidden && response)
-          world_.report_violation("api: a token used a name that it may not write: {}", request.ShortDebugString());
+          world_.report_violation("api: a token used a name that it may not write: {}",
+                                  request.ShortDebugString());
         done();
       });
 }
@@ -241,19 +255,23 @@ void ExactlyOnceWorkload::run_helper(size_t index, Task done) {
                                               .start = world_.now()});
   Transaction transaction{.id = model_.transactions[index].id, .keys = {plan.first_key, guard_key_}};
   // After its function has failed, the helper looks only under its outcome key.
-  if (plan.naming == Naming::kOutcomeKey || (plan.naming == Naming::kKeyspace && (fails || random_.draw_chance(0.3))))
+  if (plan.naming == Naming::kOutcomeKey ||
+      (plan.naming == Naming::kKeyspace && (fails || random_.draw_chance(0.3))))
     transaction.outcome_key = model_.transactions[index].outcome_key;
-  transaction.build_mutations = [&plan, variant, fails](const v1::GetResponse&, v1::CommitRequest& request) -> Result<> {
+  transaction.build_mutations = [&plan, variant, fails](const v1::GetResponse&,
+                                                        v1::CommitRequest& request) -> Result<> {
     if (fails) return make_error(ErrorCode::kNotFound, "{}", kFunctionError);
     *request.mutable_mutations() = plan.requests[variant].mutations();
     return {};
   };
-  run_transaction(draw_caller(index, variant).client->get_client(), std::move(transaction), draw_call_options(),
-                  [this, &call, done](const Result<v1::CommitResponse>& result) {
+  run_transaction(draw_caller(index, variant).client->get_client(), std::move(transaction),
+                  draw_call_options(), [this, &call, done](const Result<v1::CommitResponse>& result) {
                     call.finish(result, world_.now());
-                    if (call.error_message == kFunctionError) call.reply = ExactlyOnceModel::Reply::kFunctionFailed;
+                    if (call.error_message == kFunctionError)
+                      call.reply = ExactlyOnceModel::Reply::kFunctionFailed;
                     if (world_.is_tracing())
-                      world_.trace("{}: {}", model_.transactions[call.transaction].get_name(), call.describe());
+                      world_.trace("{}: {}", model_.transactions[call.transaction].get_name(),
+                                   call.describe());
                     check_validity(world_, result);
                     done();
                   });
@@ -272,10 +290,11 @@ void ExactlyOnceWorkload::send_lookup(size_t index, bool aborts, Task done) {
   }
   draw_caller(index, variant)
       .client->get_client()
-      .get_transaction(request, draw_call_options(), [this, done](const Result<v1::CommitResponse>& response) {
-        check_validity(world_, response);
-        done();
-      });
+      .get_transaction(request, draw_call_options(),
+                       [this, done](const Result<v1::CommitResponse>& response) {
+                         check_validity(world_, response);
+                         done();
+                       });
 }
 
 // Sends what `backup undo` sends for one record.
@@ -309,8 +328,8 @@ void ExactlyOnceWorkload::stop() {
 
 void ExactlyOnceWorkload::complete_failed_restores() {
   const auto wait_for_operator = [&] {
-    return scenario_.require_by_polling("a backup or restore did not end", [&] { return operator_->is_idle(); },
-                                        kRecoveryTimeout);
+    return scenario_.require_by_polling(
+        "a backup or restore did not end", [&] { return operator_->is_idle(); }, kRecoveryTimeout);
   };
   if (!wait_for_operator() || !operator_->has_failed_restore()) return;
   world_.run_for(kMaxRequestLifetime);
@@ -318,7 +337,8 @@ void ExactlyOnceWorkload::complete_failed_restores() {
     const ExactlyOnceModel::Restore& restore = operator_->repeat_failed_restore();
     if (!wait_for_operator()) return;
     if (restore.end != Time::max()) continue;
-    return world_.report_violation("liveness: a restore failed in a healthy cluster: {}", operator_->get_last_error());
+    return world_.report_violation("liveness: a restore failed in a healthy cluster: {}",
+                                   operator_->get_last_error());
   }
 }
 
@@ -330,9 +350,11 @@ void ExactlyOnceWorkload::require_final_answers() {
     const size_t index = (first_index + count) % plans_.size();
     send_lookup(index, false, [=, this] { run_helper(index, [=] { --*pending_count; }); });
   }
-  scenario_.require("a transaction helper did not end", [&] { return *pending_count == 0; }, kFailoverTimeout);
+  scenario_.require(
+      "a transaction helper did not end", [&] { return *pending_count == 0; }, kFailoverTimeout);
 
-  // Comparing one read with the model's records shows that the commit logs hold exactly the writes that took effect.
+  // Comparing one read with the model's records shows that the commit logs hold exactly the writes that took
+  // effect.
   v1::GetRequest request;
   for (const ExactlyOnceModel::Transaction& transaction : model_.transactions) {
     for (const std::vector<std::string>& keys : transaction.variants) request.add_keys(keys.front());
@@ -357,7 +379,8 @@ void ExactlyOnceWorkload::check_model() {
                    commit.transaction_id, mutation.ShortDebugString());
     }
   }
-  if (const auto violation = model_.find_violation(commits)) world_.report_violation("exactly once: {}", *violation);
+  if (const auto violation = model_.find_violation(commits))
+    world_.report_violation("exactly once: {}", *violation);
 }
 
 }  // namespace twinstore::sim

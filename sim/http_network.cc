@@ -36,7 +36,8 @@ void HttpNetwork::Client::send(const std::string& origin, HttpRequest request, D
   network_.transmit(
       machine_, *server.machine, [this, &server, finish, request = std::move(request)]() mutable {
         const size_t bytes = request.body.size();
-        server.machine->handle_request(bytes, [this, &server, finish, request = std::move(request)]() mutable {
+        server.machine->handle_request(bytes, [this, &server, finish,
+                                               request = std::move(request)]() mutable {
           network_.serve(server, std::move(request), [this, &server, finish](HttpResponse response) {
             network_.transmit(*server.machine, machine_, [finish, response = std::move(response)]() mutable {
               finish(std::move(response));

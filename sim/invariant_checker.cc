@@ -196,7 +196,8 @@ void InvariantChecker::check_acknowledgement(const std::string& transaction_id,
 std::vector<LoggedCommit> InvariantChecker::list_commits() const {
   std::vector<LoggedCommit> commits;
   for (const auto& [id, logged] : records_) {
-    if (discarded_records_.contains(id) || !volumes_.at(id.first).history.can_commit(logged.position)) continue;
+    if (discarded_records_.contains(id) || !volumes_.at(id.first).history.can_commit(logged.position))
+      continue;
     LoggedCommit& commit = commits.emplace_back(logged.time, id.second, logged.record.transaction_id());
     for (const wire::CommitRecord::Part& part : logged.record.parts()) {
       for (const RecordOperation& operation : decode_operations(part.mutations()))

@@ -35,7 +35,8 @@ class Network::Endpoint : public Transport {
   [[nodiscard]] size_t get_queued_bytes(PeerId peer, Lane lane) const override {
     const Duration buffer = network_.options_.link_buffer;
     return get_buffered_bytes(peer, lane) +
-           (buffer == Duration::max() ? 0 : get_transmitted_bytes(peer, lane, network_.world_.now() + buffer));
+           (buffer == Duration::max() ? 0
+                                      : get_transmitted_bytes(peer, lane, network_.world_.now() + buffer));
   }
 
   // Those that a buffering fault holds.

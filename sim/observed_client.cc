@@ -36,9 +36,11 @@ std::optional<Call> ObservedClient::describe_request(const HttpRequest& request)
   std::function<bool(const ExactlyOnceModel::Transaction&)> is_match;
   v1::CommitRequest commit;
   v1::GetTransactionRequest lookup;
-  if (request.target.ends_with("/Commit") && commit.ParseFromString(request.body) && !commit.mutations().empty()) {
+  if (request.target.ends_with("/Commit") && commit.ParseFromString(request.body) &&
+      !commit.mutations().empty()) {
     const v1::Mutation& mutation = commit.mutations(0);
-    call.variant = static_cast<int>(mutation.has_add() ? mutation.add().delta() : mutation.put().integer()) - 1;
+    call.variant =
+        static_cast<int>(mutation.has_add() ? mutation.add().delta() : mutation.put().integer()) - 1;
     call.attempt = commit.attempt();
     call.conditions.assign(commit.conditions().begin(), commit.conditions().end());
     is_match = [&](const auto& transaction) {
@@ -80,16 +82,18 @@ void ObservedClient::send_call(Call call, const std::string& origin, HttpRequest
                                Completion<HttpResponse> done) {
   call.start = world_.now();
   Call& sent = model_.calls.emplace_back(std::move(call));
-  http_client_.send(origin, std::move(request), timeout, [this, &sent, origin, done](Result<HttpResponse> response) {
-    const Result<v1::CommitResponse> result = decode_response(response);
-    sent.finish(result, world_.now());
-    world_.add_to_digest(static_cast<uint64_t>(sent.reply));
-    const ExactlyOnceModel::Transaction& transaction = model_.transactions[sent.transaction];
-    if (world_.is_tracing()) world_.trace("{} to {}: {}", transaction.get_name(), origin, sent.describe());
-    if (sent.reply == ExactlyOnceModel::Reply::kCommitted && sent.kind == Call::Kind::kCommit)
-      cluster_.get_checker().check_acknowledgement(transaction.id, *result);
-    done(std::move(response));
-  });
+  http_client_.send(
+      origin, std::move(request), timeout, [this, &sent, origin, done](Result<HttpResponse> response) {
+        const Result<v1::CommitResponse> result = decode_response(response);
+        sent.finish(result, world_.now());
+        world_.add_to_digest(static_cast<uint64_t>(sent.reply));
+        const ExactlyOnceModel::Transaction& transaction = model_.transactions[sent.transaction];
+        if (world_.is_tracing())
+          world_.trace("{} to {}: {}", transaction.get_name(), origin, sent.describe());
+        if (sent.reply == ExactlyOnceModel::Reply::kCommitted && sent.kind == Call::Kind::kCommit)
+          cluster_.get_checker().check_acknowledgement(transaction.id, *result);
+        done(std::move(response));
+      });
 }
 
 }  // namespace twinstore::sim

@@ -17,8 +17,8 @@ class ObservedClient : private HttpClient {
  private:
   void send(const std::string& origin, HttpRequest request, Duration timeout,
             Completion<HttpResponse> done) override;
-  void send_call(ExactlyOnceModel::Call call, const std::string& origin, HttpRequest request, Duration timeout,
-                 Completion<HttpResponse> done);
+  void send_call(ExactlyOnceModel::Call call, const std::string& origin, HttpRequest request,
+                 Duration timeout, Completion<HttpResponse> done);
   // Empty if the request is not about a transaction of the model.
   [[nodiscard]] std::optional<ExactlyOnceModel::Call> describe_request(const HttpRequest& request) const;
 

@@ -51,7 +51,8 @@ void RestoreOperator::schedule_step() {
   });
 }
 
-BlockingProcess& RestoreOperator::start_process(std::string_view kind, std::function<Result<>(Client&)> program) {
+BlockingProcess& RestoreOperator::start_process(std::string_view kind,
+                                                std::function<Result<>(Client&)> program) {
   const size_t index = processes_.size();
   return processes_.emplace_back(cluster_, fmt::format("{}{}", kind, index), index % 2,
                                  [this, program = std::move(program)](Client& client) {
@@ -62,14 +63,16 @@ BlockingProcess& RestoreOperator::start_process(std::string_view kind, std::func
 }
 
 void RestoreOperator::start_backup(const std::string& prefix) {
-  const Backup backup{.path = directory_ / std::to_string(processes_.size()), .prefix = prefix, .start = world_.now()};
+  const Backup backup{
+      .path = directory_ / std::to_string(processes_.size()), .prefix = prefix, .start = world_.now()};
   start_process("backup", [this, backup](Client& client) {
     world_.trace("back up prefix \"{}\"", backup.prefix);
     v1::ScanRequest range;
     range.set_prefix(backup.prefix);
     range.set_partition_count(random_.draw_integer(1, 2));
     const auto create_client = [&] { return std::make_unique<BlockingClient>(client); };
-    return create_backup(create_client, kCallOptions, BackupDirectory(backup.path), range, make_observer(world_))
+    return create_backup(create_client, kCallOptions, BackupDirectory(backup.path), range,
+                         make_observer(world_))
         .map([&](const wire::BackupManifest& manifest) {
           world_.trace("the backup has version {}", manifest.snapshot_micros());
           backups_.emplace_back(backup).end = world_.now();
@@ -83,13 +86,15 @@ void RestoreOperator::start_random_restores() {
   const double probability = random_.choose({0.2, 0.5, 1.0});
   const size_t min_length = random_.choose(prefixes_).size();
   for (const std::string& prefix : prefixes_) {
-    if (!prefix.starts_with(backup.prefix) || !random_.draw_chance(prefix.size() == min_length ? probability : 0.05))
+    if (!prefix.starts_with(backup.prefix) ||
+        !random_.draw_chance(prefix.size() == min_length ? probability : 0.05))
       continue;
     v1::ScanRequest selection;
     selection.set_prefix(prefix);
     if (random_.draw_chance(0.15)) {
       const std::string& key = random_.choose(random_.choose(model_.transactions).variants[0]);
-      if (key.starts_with(prefix)) random_.draw_chance(0.5) ? selection.set_start_key(key) : selection.set_end_key(key);
+      if (key.starts_with(prefix))
+        random_.draw_chance(0.5) ? selection.set_start_key(key) : selection.set_end_key(key);
     }
     world_.schedule(random_.draw_logarithmic_duration(1ms, 200ms), [this, &backup, selection] {
       if (!is_stopped_) start_restore(backup, selection);
@@ -101,9 +106,11 @@ void RestoreOperator::start_restore(const Backup& backup, const v1::ScanRequest&
   ExactlyOnceModel::Restore& restore =
       model_.restores.emplace_back(KeyRange::from_bounds(selection), world_.now());
   const RestoreRun& run = runs_.emplace_back(backup, selection, restore);
-  BlockingProcess& process = start_process("restore", [this, &run](Client& client) { return run_restore(client, run); });
+  BlockingProcess& process =
+      start_process("restore", [this, &run](Client& client) { return run_restore(client, run); });
   if (is_stopped_ || !random_.draw_chance(0.3)) return;
-  world_.schedule(random_.draw_duration(0ns, random_.choose<Duration>({100ms, 400ms, 1s})), [this, &process, &run] {
+  world_.schedule(random_.draw_duration(0ns, random_.choose<Duration>({100ms, 400ms, 1s})), [this, &process,
+                                                                                             &run] {
     if (!process.is_running()) return;
     Machine& machine = process.get_machine();
     if (random_.draw_chance(0.5)) {
@@ -119,7 +126,8 @@ void RestoreOperator::start_restore(const Backup& backup, const v1::ScanRequest&
 }
 
 Result<> RestoreOperator::run_restore(Client& client, const RestoreRun& run) {
-  const auto existing = !is_stopped_ && random_.draw_chance(0.1) ? ExistingRecords::kKeep : ExistingRecords::kReplace;
+  const auto existing =
+      !is_stopped_ && random_.draw_chance(0.1) ? ExistingRecords::kKeep : ExistingRecords::kReplace;
   world_.trace("restore backup{} in {{{}}}{}", run.backup.path.filename().string(),
                run.selection.ShortDebugString().substr(0, 80),
                existing == ExistingRecords::kKeep ? ", keeping existing records" : "");
@@ -133,9 +141,10 @@ Result<> RestoreOperator::run_restore(Client& client, const RestoreRun& run) {
   BlockingClient blocking_client(client);
   const BackupObserver observer = make_observer(world_);
   const Result<RestoreCounts> counts =
-      compare_backup(blocking_client, kCallOptions, *source, observer).and_then([&](const RestoreCounts& comparison) {
-        return restore_backup(blocking_client, kCallOptions, *source, existing, comparison, observer);
-      });
+      compare_backup(blocking_client, kCallOptions, *source, observer)
+          .and_then([&](const RestoreCounts& comparison) {
+            return restore_backup(blocking_client, kCallOptions, *source, existing, comparison, observer);
+          });
   if (!counts) return tl::unexpected(counts.error());
 
   TWINSTORE_PROBE("sim.restore_succeeded");
@@ -157,7 +166,8 @@ Result<> RestoreOperator::run_restore(Client& client, const RestoreRun& run) {
 const ExactlyOnceModel::Restore& RestoreOperator::repeat_failed_restore() {
   TWINSTORE_CHECK(is_stopped_ && is_idle() && has_failed_restore());
   is_repeating_ = true;
-  const RestoreRun& run = *std::ranges::find(runs_, Time::max(), [](const auto& other) { return other.restore.end; });
+  const RestoreRun& run =
+      *std::ranges::find(runs_, Time::max(), [](const auto& other) { return other.restore.end; });
   // The operator may abandon a restore for one of another backup.
   const Backup& other = random_.choose(backups_);
   start_restore(run.selection.prefix().starts_with(other.prefix) ? other : run.backup, run.selection);

@@ -13,12 +13,15 @@ namespace twinstore::sim {
 class RestoreOperator {
  public:
   // Restores stay within one of `prefixes`. A backup and a restore each start about once per `interval`.
-  RestoreOperator(Cluster& cluster, ExactlyOnceModel& model, std::vector<std::string> prefixes, Duration interval);
+  RestoreOperator(Cluster& cluster, ExactlyOnceModel& model, std::vector<std::string> prefixes,
+                  Duration interval);
   ~RestoreOperator();
 
   // Starts nothing more. Running processes go on.
   void stop() { is_stopped_ = true; }
-  [[nodiscard]] bool is_idle() const { return std::ranges::none_of(processes_, &BlockingProcess::is_running); }
+  [[nodiscard]] bool is_idle() const {
+    return std::ranges::none_of(processes_, &BlockingProcess::is_running);
+  }
   // Whether a restore has not succeeded, and has not been repeated.
   [[nodiscard]] bool has_failed_restore() const {
     return std::ranges::count(model_.restores, Time::max(), &ExactlyOnceModel::Restore::end) > 0;

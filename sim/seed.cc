@@ -135,9 +135,11 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
               options.disks_per_node, options.groups_per_site, options.copies_per_site);
 
   std::optional<ExactlyOnceWorkload> exactly_once;
-  if (has_exactly_once) exactly_once.emplace(scenario, draw_exactly_once_options(random, has_only_exactly_once));
+  if (has_exactly_once)
+    exactly_once.emplace(scenario, draw_exactly_once_options(random, has_only_exactly_once));
   std::optional<Workload> workload;
-  if (!has_only_exactly_once) workload.emplace(cluster, scenario.get_history(), draw_workload_options(random));
+  if (!has_only_exactly_once)
+    workload.emplace(cluster, scenario.get_history(), draw_workload_options(random));
   FaultInjector injector(cluster, draw_fault_options(random));
   world.run_for(random.choose<Duration>({4s, 7s, 7s, 14s}));
   injector.stop();

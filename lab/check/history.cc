@@ -58,7 +58,8 @@ OperationIndex History::begin_commit(const v1::CommitRequest& request, Time now,
                       .priority = priority,
                       .start = now,
                       .transaction_id = request.transaction_id()};
-  if (!request.outcome_key().empty()) operation.transaction_id.append(" under ").append(request.outcome_key());
+  if (!request.outcome_key().empty())
+    operation.transaction_id.append(" under ").append(request.outcome_key());
   operation.accesses.reserve(request.conditions_size() + request.mutations_size());
   for (const auto& condition : request.conditions()) {
     operation.accesses.push_back({.key = intern_key(condition.key()),

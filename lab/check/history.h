@@ -85,7 +85,8 @@ class History {
   OperationIndex begin_commit(const v1::CommitRequest& request, Time now,
                               WorkClass priority = WorkClass::kCounter);
   // kResourceExhausted, kUnavailable, kInvalidArgument, kAlreadyExists, kFailedPrecondition,
-  // kUnauthenticated, kPermissionDenied and OUTCOME_ABORTED mean that the call applied nothing. Any other error leaves the outcome unknown.
+  // kUnauthenticated, kPermissionDenied and OUTCOME_ABORTED mean that the call applied nothing. Any other
+  // error leaves the outcome unknown.
   void finish_commit(OperationIndex index, const Result<v1::CommitResponse>& response, Time now);
 
   // Records a successful Get. A failed one proves nothing and needs no record.
