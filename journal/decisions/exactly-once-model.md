@@ -1,0 +1,69 @@
+# A model of exactly once in the random workload
+
+Model-written, by a model that wrote neither the server's nor the clients' side of the rule.
+
+## Problem
+
+About 38 bugs concerned transaction ids, and no seed had found one of them: the random workload had no transaction helpers, tokens with prefixes or restores.
+Each was found by reading, got a patch and a scripted test, and the patch caused the next. The new rule needed a check that does not depend on someone thinking of the case.
+
+## Running the real restore
+
+The restore is blocking code: `std::async`, futures, a condition variable, sleeps and clocks.
+
+| Option | Verdict |
+|---|---|
+| A driver of the restore's protocol, written for the simulator | Rejected on paper. It would test the server only. Both bugs below were in the backup's and the restore's client. |
+| An executor interface through the importer, the restore and the backup | Rejected on paper: it changes much production code for a test, and each later thread must remember it. |
+| The linker wraps 12 functions; real threads take turns through semaphores | Deterministic at the first try. But each turn waits for the kernel's scheduler: 300 seeds took 229 s on 16 jobs at idle priority, with a load average over 300. |
+| **The same, with fibers** | 200 seeds in 16 s on 4 cores at normal priority. The two runs differ in priority and in the number of restores, so they do not measure the gain alone. No kernel thread is involved any more. |
+
+The production code gained one constructor, `BlockingClient(Client&)`. The price is a list of libstdc++ symbols. A blocking call that is missing from it hangs a seed, which the runner reports.
+
+## The oracle
+
+| Option | Verdict |
+|---|---|
+| Replies only, with every state that overlapping restores allow | On paper it permits nearly any reply during a restore, which is where the bugs are. |
+| Read the stored outcomes | It would repeat the implementation, and could not run on the old code. |
+| **Keys that belong to one transaction, with values that name the variant, and the writes of the commit logs** | The true state of each transaction at each moment, without a word about cells. A final read checks the replay itself. |
+
+It cannot see a delete, or a record that several transactions write, because there a value does not tell which writes are in effect. `tests/api/` covers those with scripted and seeded tests.
+`failed_precondition` is accepted loosely: after a restore that keeps records, or from a backup that overlapped any restore, and for a transaction that has committed twice.
+
+## On the old code
+
+With the node and the helper of 160e5a6, only the helper could be run, and only "no commit while an earlier one is in effect" checked. 19 of seeds 1 to 200 failed, of 60 that have the workload.
+The first was **seed 10, the third with the workload**, and it is C35:
+
+```text
+exactly once: (once3-, north/once/0/003): variant 0 committed at 3.205244 s with version 1800000003205123,
+but variant 1 was still in effect in north/once/3/003
+```
+
+The first run's token could write `north/` and `state/once/2/`, and the rerun's `north/once/0/` and `south/once/1/`. No restore had begun. The other 18 were not classified.
+
+## On the new code
+
+| Found by | Bug | Fix |
+|---|---|---|
+| 2 of the first 60 seeds with the workload | **Applied twice.** A backup took its records' snapshot, a restore then reverted a transaction, and the backup took its outcomes' snapshot. Restoring that backup brought back the record and freed the name. | A backup starts again if a restore stored its final states after the records' snapshot. |
+| 1 of 800 | **A reverted write was reported as committed.** A restore of all keys marked one keyspace's copy of an outcome, and was replaced. The next restore saw that copy as marked, and left the cell of the name alone. | All cells of a commit change in one transaction. |
+
+Both are wrong only where two operations overlap, and the five rules on paper mention neither.
+
+Three answers surprised the model, and are harmless and allowed:
+
+- After a commit is reverted, an earlier failure can remain under a second name, so a resend is told to use a later attempt.
+- A restore that marks a commit as uncertain replaces a later failure, even if it never writes a record.
+- A lookup by mutated key is refused as ambiguous if one transaction has used both a plain `Commit` and an outcome key.
+
+## The model's own mistakes
+
+- It ordered writes by the time of their first sync. A put without a condition can be synced before the transaction that it follows, so a true condition looked false. Conditions are now judged by version.
+- It counted a record that one disk had synced and a later epoch excluded, in a commit log that then waited for a destroyed site. 1 of about 2,000 seeds reported a second commit.
+- The first expiry seeds expired almost nothing during the faults, because the controller takes samples only at its planning interval. A planted early expiry passed 500 seeds, and showed that.
+
+## Cost and coverage
+
+COST
