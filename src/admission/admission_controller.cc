@@ -37,10 +37,6 @@ AdmissionController::Ticket::~Ticket() {
   ClassState& state = controller.get_class(priority_);
   --state.counts.active_count;
   if (is_within_counter_limit_) controller.counter_limit_.remove_request(office_);
-  if (is_in_counter_window_) {
-    controller.counter_limit_.get_window().finish_request(office_);
-    controller.schedule_counter_start();
-  }
   if (is_running_counter_ && !is_blocked_) controller.add_running_counters(-1);
   if (position_) controller.started_tickets_.erase(*position_);
   if (controller.is_enabled_ && !is_running_counter_ && !position_) return;
@@ -77,7 +73,7 @@ void AdmissionController::Ticket::wait_for_start(Completion<> done) {
     if (!is_within_counter_limit_) return done(tl::unexpected(controller.make_refusal(priority_)));
   }
   is_running_counter_ = is_within_counter_limit_ && cost_ < WorkWindow::kLargeCost;
-  if (is_running_counter_ && !is_blocked_) return wait_for_counter_window(controller, std::move(done));
+  if (is_running_counter_ && !is_blocked_) controller.add_running_counters(1);
   if (is_running_counter_ || !controller.is_enabled_) {
     ++state.counts.admitted_count;
     return done({});
@@ -101,43 +97,6 @@ void AdmissionController::Ticket::wait_for_start(Completion<> done) {
   // Other requests are refused at the next adjustment, still well before their deadline.
   if (max_wait < kLoadSampleInterval)
     controller.runtime_.schedule(max_wait, controller.make_start_task(priority));
-}
-
-void AdmissionController::Ticket::wait_for_counter_window(AdmissionController& controller,
-                                                          Completion<> done) {
-  controller.add_running_counters(1);
-  auto start = [this, &controller, done = std::move(done)](bool is_started) {
-    is_in_counter_window_ = is_started;
-    if (is_started) {
-      ++controller.get_class(priority_).counts.admitted_count;
-      return done({});
-    }
-    is_within_counter_limit_ = false;
-    controller.counter_limit_.cancel_request(office_);
-    controller.counter_limit_.record_refusal();
-    done(tl::unexpected(controller.make_refusal(priority_)));
-  };
-  CounterWindow& window = controller.counter_limit_.get_window();
-  if (window.try_start_request(office_)) return start(true);
-  const Time now = controller.runtime_.now();
-  const Duration max_wait = (deadline_ - now) / 2;
-  window.push_request(office_, is_commit_, now + max_wait, std::move(start));
-  // Other requests are refused at the next adjustment, still well before their deadline.
-  if (max_wait >= kLoadSampleInterval) return;
-  controller.runtime_.schedule(max_wait, [weak_self = controller_] {
-    if (const auto self = weak_self.lock()) (*self)->counter_limit_.get_window().refuse_expired_requests();
-  });
-}
-
-void AdmissionController::schedule_counter_start() {
-  if (!counter_limit_.get_window().has_waiting_request() || std::exchange(is_counter_start_scheduled_, true))
-    return;
-  runtime_.post([weak_self = std::weak_ptr(self_)] {
-    const auto self = weak_self.lock();
-    if (!self) return;
-    (*self)->is_counter_start_scheduled_ = false;
-    (*self)->counter_limit_.get_window().start_requests();
-  });
 }
 
 void AdmissionController::Ticket::record_reply(const Error* error) {

@@ -51,7 +51,6 @@ class AdmissionController {
     friend class AdmissionController;
 
     [[nodiscard]] WorkWindow& get_window(AdmissionController& controller) const;
-    void wait_for_counter_window(AdmissionController& controller, Completion<> done);
 
     const std::weak_ptr<AdmissionController*> controller_;
     const WorkClass priority_;
@@ -62,7 +61,6 @@ class AdmissionController {
     double cost_ = 0;
     bool is_within_counter_limit_;
     bool is_running_counter_ = false;
-    bool is_in_counter_window_ = false;
     bool is_blocked_ = false;
     bool is_upload_stalled_ = false;
     std::function<std::vector<VolumeId>()> list_volumes_;
@@ -122,7 +120,6 @@ class AdmissionController {
   void start_waiting_requests(WorkClass priority);
   [[nodiscard]] Task make_start_task(WorkClass priority) const;
   void add_running_counters(int count);
-  void schedule_counter_start();
   // Frees the windows of commits that wait for a stalled volume, and refuses those that would join them.
   void release_stalled_writes();
 
@@ -146,7 +143,6 @@ class AdmissionController {
   int started_counter_count_ = 0;
   Duration counter_time_{};
   Time counter_change_time_{};
-  bool is_counter_start_scheduled_ = false;
   const std::shared_ptr<AdmissionController*> self_ = std::make_shared<AdmissionController*>(this);
 };
 

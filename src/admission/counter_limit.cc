@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kSaturationDelay = 20ms;
 // A read and its commit can each wait this long within the default timeout.
 // The limit starts from this much work, and falls slower than the backlog of a pause drains.
+constexpr Duration kMaxBacklog = 800ms;
 // A backlog of counters that pauses, large writes and failovers explain for longer than this is an overload.
 constexpr Duration kMaxExemptDuration = 2s;
 // The requests that wait out a failover all fit in the highest limit.
@@ -21,19 +22,10 @@ constexpr double kHeadroom = 2;
 // Congestion is a queue with this delay, while counters take longer than kSaturationDelay.
 constexpr Duration kCongestionDelay = 1ms;
 
-// Behind a long queue, the window holds the requests that finish in this time.
-constexpr Duration kWindowLatency = 100ms;
-constexpr Duration kWindowDoublingTime = 200ms;
-// The work that may wait for the window: at first, and once a backlog has lasted for kMaxExemptDuration.
-constexpr Duration kBurstBacklog = 1500ms;
-constexpr Duration kStandingBacklog = 100ms;
-
 }  // namespace
 
 CounterLimit::CounterLimit(const Runtime& runtime, LoadMonitor& load)
-    : runtime_(runtime), load_(load), limit_(kMaxLimit) {
-  window_.set_size(kMaxLimit);
-}
+    : runtime_(runtime), load_(load), limit_(kMaxLimit) {}
 
 bool CounterLimit::try_add_request(const std::string& office, bool is_commit) {
   const double limit = is_commit ? kHeadroom * limit_ : limit_;
@@ -70,27 +62,38 @@ double CounterLimit::count_finished(Duration period) const {
   return finished_per_second_ * divide_durations(period, 1s);
 }
 
+CounterLimit::BacklogCause CounterLimit::detect_backlog_cause(double rate, double target) const {
+  if (load_.has_disk_stall() || (rate == 0 && active_count_ > kMinLimit)) return BacklogCause::kPause;
+  const bool is_saturated = saturation_ > 0.5 || runtime_.get_load().queueing_delay > kSaturationDelay;
+  return is_saturated && active_count_ > target ? BacklogCause::kOverload : BacklogCause::kUnknown;
+}
+
 void CounterLimit::adjust(Duration elapsed) {
   const double rate = std::exchange(finished_count_, 0) * divide_durations(1s, elapsed);
   update_average(finished_per_second_, rate, elapsed, kFastTimeConstant);
   load_.get_own_load().set_is_refusing_counters(is_refusing());
 
-  const double min_size = std::max(kMinLimit, count_finished(kWindowLatency));
-  const double grown_size = window_.get_size() * std::exp2(divide_durations(elapsed, kWindowDoublingTime));
+  const double target = std::max(kMinLimit, count_finished(kTargetLatency));
+  if (active_count_ <= target && !is_refusing()) {
+    exempt_duration_ = {};
+    backlog_cause_ = BacklogCause::kUnknown;
+  }
+  if (backlog_cause_ == BacklogCause::kUnknown) backlog_cause_ = detect_backlog_cause(rate, target);
   const bool has_long_queue = load_.get_cluster_delay() > kSaturationDelay;
-  window_.set_size(std::min(has_long_queue ? min_size : std::max(min_size, grown_size), kMaxLimit));
-
-  backlog_duration_ = window_.has_waiting_request() || is_refusing() ? backlog_duration_ + elapsed : 0ns;
-  const bool is_overloaded = backlog_duration_ > kMaxExemptDuration;
-  const bool keeps_peak = backlog_duration_ > 0ns && !is_overloaded;
-  const double decay = keeps_peak ? 1 : std::exp(-divide_durations(elapsed, kSlowTimeConstant));
-  peak_per_second_ = std::max(peak_per_second_ * decay, finished_per_second_);
-  limit_ =
-      std::min(window_.get_size() +
-                   peak_per_second_ * divide_durations(is_overloaded ? kStandingBacklog : kBurstBacklog, 1s),
-               kMaxLimit);
-  window_.refuse_expired_requests();
-  window_.start_requests();
+  // Such a backlog ends by itself, and the rate during it is not the capacity.
+  const bool is_exempt =
+      has_long_queue && exempt_duration_ < kMaxExemptDuration &&
+      (backlog_cause_ == BacklogCause::kPause || load_.is_turn_claimed() || load_.has_failover_backlog());
+  if (is_exempt) exempt_duration_ += elapsed;
+  update_average(saturation_, has_long_queue && !is_exempt ? 1 : 0, elapsed, kFastTimeConstant);
+  const double factor = std::exp(divide_durations(elapsed, kSlowTimeConstant));
+  peak_per_second_ = std::max(peak_per_second_ / (is_exempt ? 1 : factor), finished_per_second_);
+  if (!is_exempt && saturation_ > 0.5 && active_count_ > target) {
+    limit_ = std::min(limit_ / factor, peak_per_second_ * divide_durations(kMaxBacklog, 1s));
+  } else {
+    limit_ *= factor;
+  }
+  limit_ = std::min(std::max(limit_, target), kMaxLimit);
 }
 
 bool CounterLimit::is_congested() const {

@@ -20,9 +20,6 @@ Duration LoadMonitor::sample(const std::map<DiskId, DiskHealth>& disks) {
   if (lost_peer_count > 0) failover_end_time_ = now + kFailoverBacklogDuration;
   local_delays_ = {.cpu = runtime_.get_load().queueing_delay};
   sample_disks(disks);
-  if (const auto round_trip_time = std::exchange(round_trip_time_, std::nullopt))
-    link_queue_delay_ = min_round_trip_time_.add_sample(*round_trip_time, now);
-  local_delays_.link = link_queue_delay_;
   own_load_.clear_has_link_backlog();
   for (auto& [id, peer] : peers_) {
     if (transport_.get_queued_bytes(id, Lane::kData) < kMinBacklogBytes) peer.drain_time = now;
@@ -82,12 +79,6 @@ void LoadMonitor::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbe
   // Counters do not wait for a slow node.
   if (map_.get_node(sender).is_slow()) peer.load.clear_delay_us();
   peer.report_time = now;
-}
-
-void LoadMonitor::add_round_trip(NodeId sender, Duration round_trip_time) {
-  if (!map_.get_nodes().contains(sender) || !map_.get_nodes().contains(node_)) return;
-  if (map_.are_in_different_sites(node_, sender))
-    round_trip_time_ = std::min(round_trip_time, round_trip_time_.value_or(round_trip_time));
 }
 
 bool LoadMonitor::has_earliest_claim() const {

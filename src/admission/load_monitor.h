@@ -35,7 +35,6 @@ class LoadMonitor {
   // Returns the time since the previous sample.
   Duration sample(const std::map<DiskId, DiskHealth>& disks);
   void handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat);
-  void add_round_trip(NodeId sender, Duration round_trip_time);
 
   [[nodiscard]] const Delays& get_local_delays() const { return local_delays_; }
   // The longest delay on any node.
@@ -85,10 +84,6 @@ class LoadMonitor {
   Time failover_end_time_ = Time::min();
   Delays local_delays_;
   std::map<DiskId, RollingMinimum> sync_latencies_;
-  // The shortest to the other site since the last sample.
-  std::optional<Duration> round_trip_time_;
-  RollingMinimum min_round_trip_time_;
-  Duration link_queue_delay_{};
   wire::NodeLoad own_load_;
   // Those that have reported within the suspicion timeout.
   std::map<NodeId, Peer> peers_;

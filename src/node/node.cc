@@ -225,7 +225,6 @@ void Node::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
   const auto round_trip_time = is_echo ? std::optional(leases_.get_round_trip_time(sender)) : std::nullopt;
   if (get_map().get_revision() != 0)
     clock_.add_peer_clock(sender, heartbeat.wall_micros(), heartbeat.timestamp(), round_trip_time);
-  if (round_trip_time) load_.add_round_trip(sender, *round_trip_time);
   pacer_.handle_heartbeat(sender, heartbeat, round_trip_time);
   link_delay_.handle_heartbeat(sender, round_trip_time);
   if (heartbeat.is_link_delayed()) leases_.excuse_link_delay();
