@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "cluster/counter_service.h"
+#include "cluster/site_condition.h"
+#include "common/restore_history.h"
 
 namespace twinstore {
 namespace {
@@ -256,13 +258,21 @@ void add_component_findings(v1::GetStatusResponse& status) {
                 "Nodes of both sites run, and the link between the sites is down",
                 "Restore the link. Catch-up and failback are automatic.");
   }
+  const auto list_sites = [&](v1::ComponentState state) {
+    return list_names(status.sites(), [&](const v1::SiteStatus& site) {
+      return site.state() == state && !site.has_mirroring_suspension();
+    });
+  };
+  for (const v1::SiteStatus& site : status.sites()) {
+    if (site.has_mirroring_suspension()) *status.add_findings() = make_suspension_finding(site);
+  }
   add_name_finding(status, "SITE_DOWN", v1::HEALTH_OK, "Sites with no disk in service",
                    "Restore the site's power, link or disks, and start its processes. Catch-up and failback "
                    "are automatic.",
-                   list_names_in_state(status.sites(), v1::COMPONENT_STATE_DOWN));
+                   list_sites(v1::COMPONENT_STATE_DOWN));
   add_name_finding(status, "SITE_IMPAIRED", v1::HEALTH_OK, "Sites without half of their disk groups",
                    "Restore or replace the disks. Failback is automatic.",
-                   list_names_in_state(status.sites(), v1::COMPONENT_STATE_IMPAIRED));
+                   list_sites(v1::COMPONENT_STATE_IMPAIRED));
   add_name_finding(status, "NODES_DOWN", v1::HEALTH_OK, "Nodes down or cut off",
                    "Start them, or restore their network.",
                    list_names_in_state(status.nodes(), v1::COMPONENT_STATE_DOWN));
@@ -363,6 +373,7 @@ std::string get_disk_action(const StatusEvidence& evidence, const wire::DiskInfo
   if (std::ranges::any_of(evidence.node_reports.at(row.node())->disks(), is_refused))
     return kRefusedDiskAction;
   if (row.is_suspended()) return fmt::format("Run `twinstore node resume {}`.", disk.node());
+  if (row.state_reason() == kSuspendedSiteReason) return "Follow the finding MIRRORING_SUSPENDED.";
   if (disk.state() != v1::COMPONENT_STATE_FAILED) {
     return fmt::format(
         "Check the disk's free space and the kernel log of {}. A disk that recovers is used again by itself. "
@@ -377,6 +388,16 @@ std::string get_disk_action(const StatusEvidence& evidence, const wire::DiskInfo
 }
 
 // Also sets the backups of `status`.
+void add_restore_finding(const ClusterMap& map, v1::GetStatusResponse& status) {
+  std::vector<std::string> names;
+  // A prefix may hold personal data, which a monitor token must not see.
+  for (const v1::Restore* restore : list_blocking_restores(map.get_settings().restores()))
+    names.push_back(fmt::format("to version {}", restore->source_version()));
+  add_name_finding(status, "RESTORE_UNFINISHED", v1::HEALTH_DEGRADED,
+                   "Restores whose keys refuse other writes",
+                   "Wait for `twinstore backup restore`, or run it again if it was interrupted.", names);
+}
+
 void add_backup_findings(const ClusterMap& map, const StatusEvidence& evidence,
                          v1::GetStatusResponse& status) {
   constexpr Duration kMaxBackupAge = 5min;
@@ -447,6 +468,7 @@ void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
   add_volume_findings(status);
   add_component_findings(status);
   add_backup_findings(map, evidence, status);
+  add_restore_finding(map, status);
   add_slow_node_finding(map, evidence, status);
   add_identity_findings(map, evidence, status);
   auto disk = status.mutable_disks()->begin();

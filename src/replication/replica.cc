@@ -133,12 +133,6 @@ void Replica::append(std::vector<LogEntry> entries, Task on_synced) {
                      }));
 }
 
-void Replica::write_two_site_version(uint64_t version, Task on_synced) {
-  lineage_.mutable_durability()->set_two_site_version(version);
-  disk_.store.write_metadata(volume_, lineage_.SerializeAsString());
-  disk_.store.append(volume_, {}, std::move(on_synced));
-}
-
 void Replica::append_fetched(std::vector<LogEntry> entries, Task on_synced) {
   ++volatile_repair_count_;
   append(std::move(entries), [this, on_synced = std::move(on_synced)] {
@@ -170,6 +164,7 @@ void Replica::apply_committed() {
     unapplied_bytes_ -= entry.payload->size();
     if (is_commit_log(volume_)) applied_record_bytes_ += entry.payload->size();
     cells_.set_exact(applied_.index >= get_consistent_index());
+    cells_.set_entry_index(entry.index);
     applied_ = {entry.epoch, entry.index};
     const std::string_view command = decode_entry_body(*entry.payload).command;
     entry.epoch < header_.salvage().epoch() ? apply_salvaged(entry, command)
@@ -353,7 +348,7 @@ void Replica::apply_salvaged(const LogEntry& entry, std::string_view command) {
   collect_absent_versions(presalvage_configs_, state_machine_, entry, absent_versions);
   if (!absent_versions.empty())
     state_machine_.apply(state_machine_.make_discard_command(absent_versions), cells_);
-  const uint64_t version = state_machine_.get_max_version();
+  const uint64_t version = state_machine_.get_max_earlier_version();
   if (header_.salvage().has_lost_period() && header_.salvage().lost_period().end_micros() == 0 &&
       version > previous_version) {
     header_.mutable_salvage()->mutable_lost_period()->set_end_micros(version);

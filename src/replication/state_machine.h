@@ -33,16 +33,14 @@ class StateMachine {
   [[nodiscard]] virtual uint64_t get_max_version() const = 0;
   // No command after the applied ones commits at a lower version.
   [[nodiscard]] virtual uint64_t get_min_later_version() const { return get_max_version(); }
+  // As of the last applied command that states it: no command before that one, even if a salvage has skipped
+  // it, commits at a higher version.
+  [[nodiscard]] virtual uint64_t get_max_earlier_version() const { return get_max_version(); }
   // A salvage has copied cells with versions up to `version`.
   virtual void raise_max_version(uint64_t /*version*/) {}
 
   // For a log whose uncommitted commands can be discarded: the versions that `command` commits at.
   [[nodiscard]] virtual std::vector<uint64_t> list_versions(std::string_view /*command*/) const { return {}; }
-  // Whether an applied command with a version in this inclusive range may still be reported to a client.
-  [[nodiscard]] virtual bool has_unreleased_record(uint64_t /*first_version*/,
-                                                   uint64_t /*last_version*/) const {
-    return false;
-  }
   // A command that cancels the earlier ones at `versions`, if it commits together with them.
   [[nodiscard]] virtual std::string make_discard_command(const std::vector<uint64_t>& /*versions*/) const {
     return {};
