@@ -22,8 +22,8 @@ constexpr size_t kMaxFinalTransactionCount = 24;
 // Keys of this size, kLongKeyCount times, exceed what an outcome lists.
 constexpr size_t kLongKeyBytes = 900;
 constexpr int kLongKeyCount = 5;
-// After this time in a healthy cluster, no earlier request is in transit or in progress.
-constexpr Duration kMaxRequestLifetime = 8s;
+// This long after the faults, no request that they delayed is in transit or in progress.
+constexpr Duration kMaxRequestLifetime = 7s;
 constexpr std::string_view kFunctionError = "the function refuses";
 
 bool is_subset(uint32_t mask, uint32_t other_mask) { return (mask & ~other_mask) == 0; }
@@ -323,6 +323,7 @@ void ExactlyOnceWorkload::undo_write(size_t index, Task done) {
 
 void ExactlyOnceWorkload::stop() {
   is_stopped_ = true;
+  stop_time_ = world_.now();
   if (operator_) operator_->stop();
 }
 
@@ -332,7 +333,7 @@ void ExactlyOnceWorkload::complete_failed_restores() {
         "a backup or restore did not end", [&] { return operator_->is_idle(); }, kRecoveryTimeout);
   };
   if (!wait_for_operator() || !operator_->has_failed_restore()) return;
-  world_.run_for(kMaxRequestLifetime);
+  world_.run_for(std::max(stop_time_ + kMaxRequestLifetime - world_.now(), 0ns));
   while (operator_->has_failed_restore()) {
     const ExactlyOnceModel::Restore& restore = operator_->repeat_failed_restore();
     if (!wait_for_operator()) return;

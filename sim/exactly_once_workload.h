@@ -27,7 +27,7 @@ class ExactlyOnceWorkload {
   // Runs the simulation until the tokens exist, and then starts the callers.
   ExactlyOnceWorkload(Scenario& scenario, ExactlyOnceOptions options);
 
-  // Calls and restores in progress go on.
+  // Call after the faults have ended. Calls and restores in progress go on.
   void stop();
   // For a healthy cluster: requires that every failed restore can be completed, and that the transactions
   // then get answers.
@@ -97,6 +97,7 @@ class ExactlyOnceWorkload {
   std::optional<RestoreOperator> operator_;
   Timestamp last_undo_version_ = 0;
   bool is_stopped_ = false;
+  Time stop_time_{};
 };
 
 }  // namespace twinstore::sim

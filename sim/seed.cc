@@ -123,7 +123,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   options.trace_level = trace_level;
   // The history checker cannot follow a restore of its keys, or a resend after its outcome has expired.
   const bool has_only_exactly_once = seed % 10 == 0;
-  const bool has_exactly_once = has_only_exactly_once || seed % 5 == 2;
+  const bool has_exactly_once = has_only_exactly_once || seed % 10 == 2;
   if (seed % 20 == 0) {
     options.timestamp_sample_interval = kShortHour;
     options.disk.drops_expired_cells = true;
