@@ -33,8 +33,9 @@ class HistoryAndUndoTest(BackupTestCase):
             source_version = self.client.commit([Put(key, 1000)]).version
             begin_version = self.client.commit([Add(key, 50)]).version
             restore = {"id": restore_id, "prefix": key, "sourceVersion": source_version, "beginVersion": begin_version}
-            self.client.call_admin("BeginRestore", {"restore": restore})
+            # A listed restore would refuse the ids of 0.2.0.
             end_version = self.client.commit([Put(key, 1000)], transaction_id=transaction_id).version
+            self.client.call_admin("BeginRestore", {"restore": restore | {"updatesOutcomes": True}})
             self.assertIn("selects a restore's writes", self.run_backup(f"undo listed {transaction_id}", exit_code=1))
             self.client.call_admin("FinishRestore", {"id": restore_id, "endVersion": end_version})
             self.assertIn("selects a restore's writes", self.run_backup(f"undo listed {transaction_id}", exit_code=1))
