@@ -2,7 +2,7 @@
 
 #include <cstdlib>
 
-#include "client/backup.h"
+#include "backup/snapshot_backup.h"
 #include "common/check.h"
 
 namespace twinstore::sim {
@@ -71,8 +71,10 @@ void RestoreOperator::start_backup(const std::string& prefix) {
     range.set_prefix(backup.prefix);
     range.set_partition_count(random_.draw_integer(1, 2));
     const auto create_client = [&] { return std::make_unique<BlockingClient>(client); };
-    return create_backup(create_client, kCallOptions, BackupDirectory(backup.path), range,
-                         make_observer(world_))
+    return Repository::open(backup.path, /*key_file=*/"")
+        .and_then([&](Repository&& repository) {
+          return create_backup(create_client, kCallOptions, repository, range, make_observer(world_));
+        })
         .map([&](const wire::BackupManifest& manifest) {
           world_.trace("the backup has version {}", manifest.snapshot_micros());
           backups_.emplace_back(backup).end = world_.now();
@@ -136,7 +138,9 @@ Result<> RestoreOperator::run_restore(Client& client, const RestoreRun& run) {
         return other.start <= run.backup.end && other.end >= run.backup.start;
       });
 
-  const Result<RestoreSource> source = open_backup_source(BackupDirectory(run.backup.path), run.selection);
+  const Result<Repository> repository = Repository::open_existing(run.backup.path, /*key_file=*/"");
+  if (!repository) return tl::unexpected(repository.error());
+  const Result<RestoreSource> source = open_snapshot_source(*repository, run.selection);
   if (!source) return tl::unexpected(source.error());
   BlockingClient blocking_client(client);
   const BackupObserver observer = make_observer(world_);
