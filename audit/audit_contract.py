@@ -130,7 +130,10 @@ def check_transaction_names(cluster: Cluster, token: str, url: str = "") -> Iter
         response = call_method(cluster, method, request, sender, url=url)
         if not expected.items() <= response.items():
             yield f"{method} {request}: got {str(response)[:200]}; expected {expected}"
-        elif expected is committed and versions.setdefault(request["outcomeKey"], response["version"]) != response["version"]:
+        elif (
+            expected is committed
+            and versions.setdefault(request["outcomeKey"], response["version"]) != response["version"]
+        ):
             yield f"{method} {request}: got version {response['version']}; expected {versions[request['outcomeKey']]}"
     response = call_method(cluster, "Get", {"keys": [fee_key]}, token, url=url)
     if [record.get("value") for record in response.get("records", [])] != [{"integer": "10100"}]:
