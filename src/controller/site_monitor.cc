@@ -6,7 +6,6 @@
 #include "cluster/status.h"
 #include "common/check.h"
 #include "common/median.h"
-#include "controller/peer_comparison.h"
 #include "controller/reachability_graph.h"
 #include "controller/site_suspension.h"
 
@@ -83,7 +82,7 @@ std::array<std::optional<SiteMonitor::Blame>, 2> SiteMonitor::blame_storage(cons
     const Duration peer_delay = medians[1 - site];
     const Duration pause = get_median_pause(list_current_records(map, reports, now, site));
     if (delays[1 - site].empty() || peer_delay == Duration::max() ||
-        medians[site] <= get_delay_limit(peer_delay, kMinSiteDelay, pause)) {
+        medians[site] <= kSiteLimit.get_limit(peer_delay, kPauseFactor * pause)) {
       continue;
     }
     const bool are_evicted = medians[site] == Duration::max();
@@ -108,7 +107,8 @@ std::optional<SiteMonitor::Blame> SiteMonitor::blame_link(const ClusterMap& map,
   }
   const Duration delay = link_backlog_.get_maximum();
   const Duration peer_delay = site_backlog_.get_maximum();
-  if (delay <= get_delay_limit(peer_delay, kMinSiteDelay, get_median_pause(records))) return std::nullopt;
+  if (delay <= kSiteLimit.get_limit(peer_delay, kPauseFactor * get_median_pause(records)))
+    return std::nullopt;
   return Blame{Suspension::CAUSE_LINK, delay,
                fmt::format("writes waited {} ms for the link, against {} ms inside the sites", delay / 1ms,
                            peer_delay / 1ms)};
@@ -119,7 +119,8 @@ void SiteMonitor::follow_map(const ClusterMap& map, Time now) {
   const Stage suspended_stage = suspension.is_on_trial() ? Stage::kTrial : Stage::kSuspended;
   const Stage stage = map.get_settings().has_mirroring_suspension() ? suspended_stage : Stage::kMirroring;
   if (std::exchange(stage_, stage) == stage) return;
-  harm_timers_ = {};
+  harm_timers_ = blame_timers_ = {};
+  lasting_blames_ = {};
   recovery_timer_ = {};
   if (stage == Stage::kMirroring) return backoffs_[suspended_site_].record_return(now);
   suspended_site_ = suspension.site();
@@ -128,7 +129,8 @@ void SiteMonitor::follow_map(const ClusterMap& map, Time now) {
 }
 
 bool SiteMonitor::add_harm_sample(SiteId site, bool is_harmful, Time now) {
-  const bool is_relapse = stage_ == Stage::kTrial || backoffs_[site].has_returned_within(kSiteTrialPeriod, now);
+  const bool is_relapse =
+      stage_ == Stage::kTrial || backoffs_[site].has_returned_within(kSiteTrialPeriod, now);
   return harm_timers_[site].add_sample(is_harmful, now, is_relapse ? kRelapsePeriod : kSuspensionPeriod);
 }
 
@@ -141,16 +143,27 @@ void SiteMonitor::suspend_site(const ClusterMap& map, SiteId site, const Blame& 
   suspension.set_evidence(blame.evidence);
 }
 
+const SiteMonitor::Blame* SiteMonitor::find_lasting_blame(SiteId site, Time now) const {
+  const std::optional<std::pair<Time, Blame>>& lasting = lasting_blames_[site];
+  return lasting && now - lasting->first <= kSuspensionPeriod ? &lasting->second : nullptr;
+}
+
+std::map<SiteId, std::string> SiteMonitor::describe_slow_sites(Time now) const {
+  std::map<SiteId, std::string> descriptions;
+  for (const SiteId site : {0U, 1U}) {
+    // Evicted disks delay nothing, and have their own finding.
+    if (const Blame* blame = find_lasting_blame(site, now); blame != nullptr && !blame->are_disks_evicted)
+      descriptions[site] = blame->evidence;
+  }
+  return descriptions;
+}
+
 void SiteMonitor::update_suspension(const ClusterMap& map, const ReportTable& reports, Time now,
                                     ClusterView& view) {
   follow_map(map, now);
   std::array<std::optional<Blame>, 2> blames = blame_storage(map, reports, view, now);
-  const std::optional<Blame> link = blame_link(map, reports, now);
-  if (link_timer_.add_sample(link.has_value(), now, kSuspensionPeriod)) lasting_link_blame_ = {now, *link};
-  const auto choose_loser = [&] {
-    return stage_ == Stage::kMirroring ? 1 - choose_favoured_site(map) : suspended_site_;
-  };
-  if (link && !blames[0] && !blames[1]) blames[choose_loser()] = link;
+  if (std::optional<Blame> link = blame_link(map, reports, now); link && !blames[0] && !blames[1])
+    blames[stage_ == Stage::kMirroring ? 1 - choose_favoured_site(map) : suspended_site_] = std::move(link);
 
   if (stage_ == Stage::kMirroring) {
     if (are_counters_harmed(list_current_records(map, reports, now))) harm_time_ = now;
@@ -160,9 +173,14 @@ void SiteMonitor::update_suspension(const ClusterMap& map, const ReportTable& re
       const bool is_harmful =
           blame && harm_time_ >= now - (blame->are_disks_evicted ? kSiteTrialPeriod : 0ns);
       if (add_harm_sample(site, is_harmful, now)) suspend_site(map, site, *blame, view);
-      // A queue that delays the heartbeats ends as a cut. The idle link would then let the site back in at once.
-      if (lasting_link_blame_.first >= now - kSuspensionPeriod && !has_working_storage(map, view, site))
-        suspend_site(map, site, lasting_link_blame_.second, view);
+      if (blame_timers_[site].add_sample(blame.has_value(), now, kSuspensionPeriod))
+        lasting_blames_[site] = {now, *blame};
+      // A queue that delays the heartbeats ends as a cut. The idle link would then let the site back in at
+      // once.
+      const Blame* lasting = find_lasting_blame(site, now);
+      if (lasting != nullptr && lasting->cause == Suspension::CAUSE_LINK &&
+          !has_working_storage(map, view, site))
+        suspend_site(map, site, *lasting, view);
     }
     return;
   }
