@@ -49,8 +49,9 @@ The first run's token could write `north/` and `state/once/2/`, and the rerun's 
 |---|---|---|
 | 2 of the first 60 seeds with the workload | **Applied twice.** A backup took its records' snapshot, a restore then reverted a transaction, and the backup took its outcomes' snapshot. Restoring that backup brought back the record and freed the name. | A backup starts again if a restore stored its final states after the records' snapshot. |
 | 1 of 800 | **A reverted write was reported as committed.** A restore of all keys marked one keyspace's copy of an outcome, and was replaced. The next restore saw that copy as marked, and left the cell of the name alone. | All cells of a commit change in one transaction. |
+| 1 of 20,000 seeds | **Open, harmless.** A cut-off former owner refused a commit because of a restore that had succeeded 1.3 s earlier. Nothing was applied. The owner and its commit log must both be in the cut-off site alone. | None. The vote should wait for a lease. A bare refusal would loop, because the coordinator retries without a delay. The model still reports it. |
 
-Both are wrong only where two operations overlap, and the five rules on paper mention neither.
+The first two are wrong only where two operations overlap, and the five rules on paper mention neither.
 
 Three answers surprised the model, and are harmless and allowed:
 
@@ -61,9 +62,17 @@ Three answers surprised the model, and are harmless and allowed:
 ## The model's own mistakes
 
 - It ordered writes by the time of their first sync. A put without a condition can be synced before the transaction that it follows, so a true condition looked false. Conditions are now judged by version.
-- It counted a record that one disk had synced and a later epoch excluded, in a commit log that then waited for a destroyed site. 1 of about 2,000 seeds reported a second commit.
+- It counted a record that one disk had synced and a later epoch excluded, in a commit log that then waited for a destroyed site. 2 of 6,000 seeds reported a second commit.
 - The first expiry seeds expired almost nothing during the faults, because the controller takes samples only at its planning interval. A planted early expiry passed 500 seeds, and showed that.
 
 ## Cost and coverage
 
-COST
+With the workload in three seeds of ten, 200 seeds took 59, 72 and 56 s of CPU against 50, 44 and 42 s for 160e5a6 (alternated, on a busy machine; other changes are included).
+So it now runs in two of ten, and one of those replaces the history workload.
+
+| Run, after both fixes | Result |
+|---|---|
+| Seeds 1,000,000 to 1,019,999, three in ten with the workload, before backups had the repository format | 1 failed: the open case above |
+| 6,000 seeds that all have the workload | 2 failed, both through the model's mistake about an excluded record |
+
+The first planted removals took between 1 and 170 seeds each. The rarest was a replaced restore that goes on writing.
