@@ -15,6 +15,8 @@ ROOT = Path(__file__).resolve().parent.parent
 SCRATCH = ROOT / "build" / f"planted-bugs-{os.getpid()}"
 MAX_FINDING_LENGTH = 110
 ALL_TESTS = "-Simulator.*"
+# kFirstExactlyOnceSeed of seed.h.
+FIRST_EXACTLY_ONCE_SEED = 1_000_000
 
 
 def run_command(*command: str) -> subprocess.CompletedProcess[str]:
@@ -51,10 +53,12 @@ def apply_edit(edit: dict[str, str]) -> None:
 
 def find_failing_seed(seed_count: int, job_count: int) -> str | None:
     run_build_step("ninja", "-C", "build/release", f"-j{job_count}", "twinstore-sim")
-    seeds = run_command(
-        "build/release/bin/twinstore-sim", "run", f"--seeds={seed_count}", f"--jobs={job_count}", "--max-failures=1"
-    )
-    return None if seeds.returncode == 0 else seeds.stdout.splitlines()[0][:MAX_FINDING_LENGTH]
+    options = ("--max-failures=1", f"--seeds={seed_count}", f"--jobs={job_count}")
+    for first_seed in (FIRST_EXACTLY_ONCE_SEED, 1):
+        seeds = run_command("build/release/bin/twinstore-sim", "run", f"--first-seed={first_seed}", *options)
+        if seeds.returncode != 0:
+            return seeds.stdout.splitlines()[0][:MAX_FINDING_LENGTH]
+    return None
 
 
 def find_failing_test(test_filter: str, job_count: int) -> str | None:
@@ -78,7 +82,7 @@ def main() -> int:
     bugs = tomllib.loads((ROOT / "sim" / "planted_bugs.toml").read_text())
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help=f"default: all of {', '.join(bugs)}")
-    parser.add_argument("--seeds", type=int, default=500, help="seeds per bug, at most (default: 500)")
+    parser.add_argument("--seeds", type=int, default=500, help="seeds per bug and workload, at most (default: 500)")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--check", action="store_true", help="only require that every edit matches the source")
     arguments = parser.parse_args()

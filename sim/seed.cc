@@ -45,12 +45,13 @@ ClusterOptions draw_cluster_options(Random& random) {
   return options;
 }
 
-WorkloadOptions draw_workload_options(Random& random) {
+WorkloadOptions draw_workload_options(Random& random, bool uses_outcome_keys) {
   const auto draw_weight = [&] { return random.choose({0, 1, 1, 3}); };
   WorkloadOptions options{.client_count = random.choose({3, 4, 6, 8}),
                           .key_count = random.choose({1, 2, 4}),
                           .max_transaction_keys = random.choose({1, 2, 3, 5}),
                           .large_value_probability = random.choose({0.0, 0.0, 0.0, 0.05}),
+                          .outcome_key_probability = uses_outcome_keys ? 0.3 : 0,
                           .get_weight = random.choose({2, 6}),
                           .write_weight = random.choose({1, 4}),
                           .conditional_write_weight = 2 * draw_weight(),
@@ -122,9 +123,9 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   ClusterOptions options = draw_cluster_options(random);
   options.trace_level = trace_level;
   // The history checker cannot follow a restore of its keys, or a resend after its outcome has expired.
-  const bool has_only_exactly_once = seed % 10 == 0;
-  const bool has_exactly_once = has_only_exactly_once || seed % 10 == 2;
-  if (seed % 20 == 0) {
+  const bool has_exactly_once = seed >= kFirstExactlyOnceSeed;
+  const bool has_only_exactly_once = has_exactly_once && seed % 2 == 0;
+  if (has_exactly_once && seed % 4 == 0) {
     options.timestamp_sample_interval = kShortHour;
     options.disk.drops_expired_cells = true;
   }
@@ -139,7 +140,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
     exactly_once.emplace(scenario, draw_exactly_once_options(random, has_only_exactly_once));
   std::optional<Workload> workload;
   if (!has_only_exactly_once)
-    workload.emplace(cluster, scenario.get_history(), draw_workload_options(random));
+    workload.emplace(cluster, scenario.get_history(), draw_workload_options(random, has_exactly_once));
   FaultInjector injector(cluster, draw_fault_options(random));
   world.run_for(random.choose<Duration>({4s, 7s, 7s, 14s}));
   injector.stop();

@@ -7,6 +7,9 @@
 
 namespace twinstore::sim {
 
+// This seed and the higher ones run the ExactlyOnceWorkload.
+inline constexpr uint64_t kFirstExactlyOnceSeed = 1'000'000;
+
 struct SeedResult {
   std::optional<std::string> violation;
   uint64_t digest = 0;

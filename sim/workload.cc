@@ -134,7 +134,7 @@ void Workload::transfer_amount(RecordingClient& client) {
 void Workload::send_commit(RecordingClient& client, v1::CommitRequest request) {
   if (!request.mutations().empty() && request.transaction_id().empty()) {
     request.set_transaction_id(fmt::format("t{}", requests_.size() + 1));
-    if (random_.draw_chance(0.3)) {
+    if (random_.draw_chance(options_.outcome_key_probability)) {
       request.set_outcome_key(random_.draw_chance(0.7) ? request.mutations(0).key() : draw_keys("r").front());
       request.set_uses_keyspace_names(random_.draw_chance(0.5));
     }

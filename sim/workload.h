@@ -16,6 +16,8 @@ struct WorkloadOptions {
   Duration max_think_time = 100ms;
   // Of a put that is padded to tens of kilobytes.
   double large_value_probability = 0;
+  // Of a transaction that has an outcome key.
+  double outcome_key_probability = 0;
 
   // Relative frequencies.
   int get_weight = 6;

@@ -53,7 +53,7 @@ The first run's token could write `north/` and `state/once/2/`, and the rerun's 
 
 The first two are wrong only where two operations overlap, and the five rules on paper mention neither.
 
-Three answers surprised the model, and are harmless and allowed:
+Three answers surprised the model, which was then **relaxed to allow them**. After the first two, it no longer checks that a failed attempt never commits, so a delayed copy may run, once. docs/api.md states that limit.
 
 - After a commit is reverted, an earlier failure can remain under a second name, so a resend is told to use a later attempt.
 - A restore that marks a commit as uncertain replaces a later failure, even if it never writes a record.
@@ -68,7 +68,8 @@ Three answers surprised the model, and are harmless and allowed:
 ## Cost and coverage
 
 With the workload in three seeds of ten, 200 seeds took 59, 72 and 56 s of CPU against 50, 44 and 42 s for 160e5a6 (alternated, on a busy machine; other changes are included).
-So it now runs in two of ten, and one of those replaces the history workload.
+Mixing it into the existing seeds also changed what they do, and took the history workload from three regression seeds. So it now runs only from seed 1,000,000, and `make test` has 80 of those.
+The seed numbers in this file are from the earlier mixture.
 
 | Run, after both fixes | Result |
 |---|---|

@@ -6,6 +6,13 @@ foreach(first_seed 1 101 201 301 401)
   set_tests_properties(SimulatorSeeds.From${first_seed} PROPERTIES COST 20)
 endforeach()
 
+# From kFirstExactlyOnceSeed.
+foreach(first_seed 1000000 1000040)
+  add_test(NAME SimulatorSeeds.From${first_seed}
+           COMMAND twinstore-sim run --first-seed ${first_seed} --seeds 40 --jobs 1)
+  set_tests_properties(SimulatorSeeds.From${first_seed} PROPERTIES COST 20)
+endforeach()
+
 add_test(NAME PlantedBugs.MatchTheSource COMMAND python3 ${PROJECT_SOURCE_DIR}/sim/plant_bugs.py --check)
 
 # Every seed that has ever failed. journal/bugs/simulator-bugs.md tells why.

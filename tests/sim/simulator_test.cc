@@ -20,6 +20,11 @@ TEST(Simulator, SeedReplaysExactly) {
   EXPECT_EQ(digests.size(), kSeedCount);
 }
 
+TEST(Simulator, SeedWithBackupsAndRestoresReplaysExactly) {
+  for (uint64_t seed = kFirstExactlyOnceSeed; seed < kFirstExactlyOnceSeed + 4; ++seed)
+    EXPECT_EQ(run_seed(seed).digest, run_seed(seed).digest) << "seed " << seed;
+}
+
 TEST(Simulator, TracingDoesNotChangeARun) {
   testing::internal::CaptureStdout();
   const SeedResult traced = run_seed(3, TraceLevel::kMessages);
