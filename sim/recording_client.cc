@@ -1,5 +1,7 @@
 #include "sim/recording_client.h"
 
+#include "sim/exactly_once_model.h"
+
 namespace twinstore::sim {
 namespace {
 
@@ -56,7 +58,11 @@ void RecordingClient::get_transaction(const v1::CommitRequest& request, CallOpti
                                       Completion<v1::CommitResponse> done) {
   v1::GetTransactionRequest query;
   query.set_transaction_id(request.transaction_id());
-  query.set_key(request.mutations(0).key());
+  if (request.outcome_key().empty()) {
+    query.set_key(request.mutations(0).key());
+  } else {
+    query.set_outcome_key(request.outcome_key());
+  }
   client_.get_transaction(
       query, options,
       [this, request, start = world_.now(), done = std::move(done)](Result<v1::CommitResponse> response) {
@@ -82,7 +88,10 @@ void RecordingClient::scan_pages(v1::ScanRequest request, CallOptions options, v
                                  Completion<v1::ScanResponse> done) {
   client_.scan(request, options, [=, this](Result<v1::ScanResponse> page) mutable {
     if (!page) return done(std::move(page));
-    pages.mutable_records()->MergeFrom(page->records());
+    for (const v1::Record& record : page->records()) {
+      // The history lacks the writes of that workload.
+      if (record.key().find(kExactlyOnceKeyMarker) == std::string::npos) *pages.add_records() = record;
+    }
     if (page->next_page_token().empty()) return done(std::move(pages));
     request.set_page_token(page->next_page_token());
     scan_pages(std::move(request), options, std::move(pages), std::move(done));
