@@ -214,7 +214,7 @@ class TransactionChecker {
         if (!call.key.empty() && transaction_.outcome_key.ends_with('/') &&
             has_any_effect(call.start, call.end))
           return std::nullopt;
-        if (may_be_uncertain(call)) return std::nullopt;
+        if (may_be_uncertain(call) || may_meet_other_outcome_key(call)) return std::nullopt;
         return "but no restore has reverted only a part of it, or was unfinished";
       default:
         if (!call.key.empty()) return check_key_lookup(call);
@@ -296,6 +296,16 @@ class TransactionChecker {
         (transaction_.has_other_names || std::ranges::any_of(model_.restores, may_replace_failure)))
       return false;
     return std::min(call.start, history_.calls.front()->start) + retention_ > time;
+  }
+
+  // Whether other mutations are in effect that were sent with another outcome key. The node cannot tell them
+  // from another transaction's.
+  [[nodiscard]] bool may_meet_other_outcome_key(const Call& call) const {
+    return call.variant != Model::kNoVariant && std::ranges::any_of(history_.calls, [&](const Call* other) {
+             return other->kind == Call::Kind::kCommit && other->start <= call.end &&
+                    other->outcome_key != call.outcome_key && other->variant != call.variant &&
+                    has_whole_effect(call, other->variant);
+           });
   }
 
   [[nodiscard]] bool may_be_uncertain(const Call& call) const {

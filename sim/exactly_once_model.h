@@ -65,6 +65,8 @@ class ExactlyOnceModel {
     int variant = kNoVariant;
     uint32_t attempt = 0;
     std::vector<v1::Condition> conditions;
+    // Of a Commit or a helper; empty if it has none.
+    std::string outcome_key;
     // Of a lookup by a mutated key.
     std::string key;
     Time start{};

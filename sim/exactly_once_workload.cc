@@ -258,6 +258,7 @@ void ExactlyOnceWorkload::run_helper(size_t index, Task done) {
   if (plan.naming == Naming::kOutcomeKey ||
       (plan.naming == Naming::kKeyspace && (fails || random_.draw_chance(0.3))))
     transaction.outcome_key = model_.transactions[index].outcome_key;
+  call.outcome_key = transaction.outcome_key.empty() ? plan.first_key : transaction.outcome_key;
   transaction.build_mutations = [&plan, variant, fails](const v1::GetResponse&,
                                                         v1::CommitRequest& request) -> Result<> {
     if (fails) return make_error(ErrorCode::kNotFound, "{}", kFunctionError);

@@ -42,6 +42,7 @@ std::optional<Call> ObservedClient::describe_request(const HttpRequest& request)
     call.variant =
         static_cast<int>(mutation.has_add() ? mutation.add().delta() : mutation.put().integer()) - 1;
     call.attempt = commit.attempt();
+    call.outcome_key = commit.outcome_key();
     call.conditions.assign(commit.conditions().begin(), commit.conditions().end());
     is_match = [&](const auto& transaction) {
       return transaction.id == commit.transaction_id() &&

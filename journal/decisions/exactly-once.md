@@ -49,3 +49,19 @@ independent model found the second and the third. An existing test of tokens sho
 - Two commits under one name refuse both resends while both are in effect. The former chains answered both. It takes two clusters that use one id within a day, and a restore of one into the other.
 - If a restore's cluster lacks the keyspace of an outcome key, that name is not stored. Nothing can be stored in a keyspace that does not exist.
 - For 27 hours after an upgrade from 0.1.0, each commit reads all volumes of its keyspaces. That is the price of finding a changed request's id.
+
+## What an independent test found
+
+[That test](../measurements/exactly-once-check-09c68b7.md) showed that keyspace names had brought back a guess. Two offices that may both write `state/` ran helpers with one receipt number,
+and the second got `already_exists`, or with equal mutations the first one's reply. Both models had missed it, because each gave its transactions distinct ids within a shared name.
+
+| Option | Why not |
+|---|---|
+| No keyspace names for helpers | A plain resend under the helper's id charges twice again. |
+| Keyspace names only for tokens without prefixes | The same for every office token, and a plain commit and a helper that share a receipt number still merge. |
+| Ignore any commit with another outcome key | A rerun that lists its keys in another order applies twice. |
+
+The rule now: a shared name refuses where it cannot tell, and never says `already_exists` about another outcome key. It is skipped only if the caller may not write that key, and so cannot have sent it.
+Both models learned that refusal. The restore model also rejects `already_exists` in that case, which it had required.
+
+The same test found that old outcomes were sought only in the keyspaces that a request suggests. A helper or lookup now reads all keyspaces for the 27 hours after an upgrade. That deletes a guess, and costs availability for that day.
