@@ -83,6 +83,9 @@ The second group ran two labs at once on those processors, partly beside the who
 real fault. Nine of the ten failed the drill. On the first build, with seed 1 and one lab on 4 processors, `latency-220ms`, `throughput-150` and `link-60` had no failure afterwards or on return, nor
 had `link-3`; `throughput-70` had 14 of 15,303 on return. Four runs with seed 2, beside six test processes, failed 55 to 81% of their healthy phase, and are not listed.
 
+Those nine were then repeated alone on a quieter machine, with the same programs and seed, and all passed: none failed a transaction afterwards or on return, and North returned in at most 16 s. Only `link-60`
+failed any in the first 10 s (1,282). That shows the cause of the failures to be the shortage of processors, and does not remove the weakness under [Open](#open).
+
 The original cases: with disks of 0.9 MB/s, no commit failed in 120 s, and North stayed on trial. With 220 ms disks, p50 was 6 ms. `site-failover` was run for correctness only; the simulator's test of a dead site's gap is unchanged.
 
 ## Simplification
