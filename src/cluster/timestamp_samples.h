@@ -32,8 +32,6 @@ inline void add_timestamp_sample(wire::ClusterSettings& settings, Timestamp time
   auto& samples = *settings.mutable_timestamp_samples();
   samples.Add(std::max(timestamp, get_latest_sample(settings) + 1));
   if (samples.size() > kTimestampSampleCount) samples.erase(samples.begin());
-  settings.set_format4_sample_count(
-      std::min<uint32_t>(settings.format4_sample_count() + 1, kTimestampSampleCount));
   settings.set_format5_sample_count(
       std::min<uint32_t>(settings.format5_sample_count() + 1, kTimestampSampleCount));
 }

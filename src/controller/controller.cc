@@ -251,7 +251,6 @@ void Controller::decide() {
     wire::MapUpdate update = options_.initial_map;
     update.set_is_complete(true);
     update.mutable_settings()->set_creation_micros(runtime_.get_wall_micros());
-    update.mutable_settings()->set_format4_sample_count(kTimestampSampleCount);
     update.mutable_settings()->set_format5_sample_count(kTimestampSampleCount);
     add_event(update, "CLUSTER_CREATED", fmt::format("Created a cluster of {} nodes", update.nodes_size()));
     return commit(std::move(update), [](Result<>) {});

@@ -25,9 +25,7 @@ std::string describe_keys(const v1::Restore& restore) {
 
 // Starts the day in which the nodes look for the old outcomes that `restore` stores.
 void note_old_outcomes(const v1::Restore& restore, wire::ClusterSettings& settings) {
-  if (!restore.has_old_outcomes()) return;
-  settings.clear_format4_sample_count();
-  settings.clear_format5_sample_count();
+  if (restore.has_old_outcomes()) settings.clear_format5_sample_count();
 }
 
 std::string_view describe_mode(const v1::Restore& restore) {

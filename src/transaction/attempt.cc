@@ -56,6 +56,8 @@ void Attempt::handle_grant() {
 void Attempt::finish_check() {
   if (std::optional<wire::Vote> refusal = records_.take_refusal()) return refuse(std::move(*refusal));
   if (const Result<> allowed = check_restores(owner_.node.map, lock_); !allowed) {
+    // A former owner's map may be from before the restore finished. The coordinator's probe starts again.
+    if (!owner_.node.leases.has_leases(owner_.mirror.get_config())) return finish();
     wire::Vote vote;
     vote.set_restore_error(allowed.error().message);
     return refuse(std::move(vote));

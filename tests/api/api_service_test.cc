@@ -4,6 +4,7 @@
 #include <google/protobuf/unknown_field_set.h>
 
 #include "common/keys.h"
+#include "common/restore_identity.h"
 #include "common/token.h"
 #include "node/request_validation.h"
 #include "tests/api/manual_runtime.h"
@@ -231,6 +232,10 @@ TEST_F(ApiServiceTest, TokenLimitsRoleAndPriority) {
   expect_refusal(call_method("RecordService/Get", kGetBody, {reader, {"twinstore-priority", "counter"}}), 403,
                  "limited to batch");
   expect_refusal(call_method("AdminService/CreateToken", "{}"), 403, "admin role");
+  const std::string restore_put =
+      fmt::format(R"({{"transactionId": "{}1", "mutations": [{{"key": "north/a", "delete": {{}}}}]}})",
+                  make_restore_id_prefix(generate_restore_id()));
+  expect_refusal(call_method("RecordService/Commit", restore_put), 403, "admin role");
   EXPECT_EQ(call_method("RecordService/Commit", R"({"conditions": [{"key": "north/a"}]})", {reader}).status,
             200);
   EXPECT_EQ(contexts.back().priority, WorkClass::kBatch);

@@ -60,6 +60,27 @@ class RestoreTest : public ScenarioTest {
   }
 };
 
+TEST_F(RestoreTest, OwnerWithoutLeasesDoesNotRefuseForARestoreThatMayHaveFinished) {
+  start_cluster(1);
+  ASSERT_NO_FATAL_FAILURE(begin_restore("restore"));
+  const auto refusal_count =
+      count_messages([](const Message& message) { return !message.vote().restore_error().empty(); });
+  const NodeId coordinator = get_owner() % 3 + 1;
+  const FaultId updates = hold_messages(Message::kMapUpdate);
+  const FaultId heartbeats = hold_messages(Message::kHeartbeat, {get_owner()});
+  run_for(1s);
+  EXPECT_FALSE(wait_for_commit(start_commit(make_put("unleased", kKey, "x"), coordinator, 1s)));
+  EXPECT_EQ(*refusal_count, 0);
+
+  get_network().remove_fault(heartbeats);
+  get_network().remove_fault(updates);
+  ASSERT_TRUE(wait_for_full_redundancy());
+  run_for(5s);
+  const auto refused = wait_for_commit(start_commit(make_put("leased", kKey, "x"), get_owner() % 3 + 1));
+  EXPECT_EQ(refused.error().code, ErrorCode::kFailedPrecondition);
+  EXPECT_GT(*refusal_count, 0);
+}
+
 TEST_F(RestoreTest, NodeThatMissedARestoreDoesNotConfirmAResend) {
   start_cluster(1);
   const NodeId stale_node = get_south_member();
