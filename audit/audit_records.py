@@ -328,7 +328,7 @@ def check_scans(history: History) -> Iterator[Violation]:
                 yield "consistent-scan", f"{name} has a partition whose keys are unordered"
         for page in pages:
             staleness_s = get_staleness_s([page])
-            if page.priority == "report" and staleness_s > MAX_STALENESS_S:
+            if (page is pages[0] or page.priority == "report") and staleness_s > MAX_STALENESS_S:
                 yield "consistent-scan", f"{name} is {staleness_s} s stale; the limit is {MAX_STALENESS_S}"
             # The snapshot was open at the first reply. A scan that moves to a new snapshot becomes younger.
             min_staleness_s = page.start - pages[0].end - STALENESS_TOLERANCE_S

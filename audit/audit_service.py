@@ -177,8 +177,9 @@ def check_durability(history: History, transactions: dict[str, Transaction]) -> 
         if not transaction.is_committed:
             continue
         labels = [reply.response.get("durability") for reply in transaction.outcome_reports]
-        # A report is a lower bound, which may change only if a site failed while the record was in flight.
-        end = max(reply.end for reply in transaction.outcome_reports)
+        # A report is a lower bound, which may change only if a site failed while the record was in flight. Volumes log
+        # it within 100 ms of the first report, and spans_site_failure allows STATUS_GRACE_S for that.
+        end = transaction.outcome_reports[0].end
         if len(set(labels)) > 1 and not spans_site_failure(history, transaction.start, end):
             yield "durability-label", f"transaction {transaction.id} has durabilities {labels}"
         for reply in transaction.outcome_reports:

@@ -23,7 +23,7 @@ from audit_history import (
 from audit_hot_keys import MIXED_SUFFIX, list_linked_keys
 from audit_load import BANK_PREFIX, LEDGER_KEY, make_put
 from audit_records import list_complete_scans
-from audit_service import hash_key
+from audit_service import STATUS_GRACE_S, check_durability, hash_key
 from audit_status import list_status_calls
 from run import parse_options, run_scenario
 
@@ -203,6 +203,19 @@ class AuditTest(unittest.TestCase):
         self.append_call("Commit", transaction.request, response)
         self.history.windows.clear()
         self.assert_violated("durability-label")
+
+    def test_resend_changes_durability_that_was_reported_before_a_site_failure(self) -> None:
+        failure = next(window for window in self.history.windows if window.is_single_site)
+        transaction = self.committed[0]
+        first_reply = transaction.replies[0]
+        start = min(self.history.calls[0].start, failure.start) - 2 * STATUS_GRACE_S
+        request = transaction.request | {"transactionId": "early"}
+        self.history.calls.insert(0, dataclasses.replace(first_reply, request=request, start=start, end=start + 0.001))
+        resend = self.append_call("Commit", request, dict(first_reply.response))
+        self.assertEqual(list(check_durability(self.history, group_transactions(self.history))), [])
+        labels = {"DURABILITY_TWO_SITES", "DURABILITY_TWO_DISK_GROUPS"}
+        [resend.response["durability"]] = labels - {first_reply.response["durability"]}
+        self.assertEqual(len(list(check_durability(self.history, group_transactions(self.history)))), 1)
 
     def test_gap_over_30_seconds(self) -> None:
         middle = self.history.calls[len(self.history.calls) // 2].start
