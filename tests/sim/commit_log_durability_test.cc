@@ -1,5 +1,7 @@
 // Where acknowledged records are kept while a site is away, and how commit logs are repaired.
+#include "common/restore_history.h"
 #include "tests/sim/commit_log_test.h"
+#include "tests/sim/restore_requests.h"
 
 namespace twinstore::sim {
 namespace {
@@ -154,6 +156,9 @@ TEST_P(DurabilityAfterBlackout, D2TwoSiteRecordIsRetainedIfOnlyOneSiteRestarts) 
             v1::DURABILITY_TWO_SITES);
   EXPECT_EQ(resend_after_blackout(request, decisions), v1::DURABILITY_TWO_DISK_GROUPS);
   run_for(3s);
+  const auto resend_count = count_messages(&Message::has_decision);
+  run_for(3s);
+  EXPECT_GT(*resend_count, 0);
 }
 
 TEST_P(DurabilityAfterBlackout, D1LastRecordThatTheOtherSiteLacksSaysTwoDiskGroups) {
@@ -210,6 +215,59 @@ TEST_F(CommitLogDurability, L10TwoSiteRecordSurvivesTheLossOfTheOnlySiteThatAppl
   EXPECT_EQ(read_value().text(), "both");
   EXPECT_EQ(read_value("north/sum").integer(), 5);
   EXPECT_EQ(read_value("north/y").text(), "later");
+}
+
+class RestoreBeforeAcceptedLoss : public CommitLogDurability {
+ protected:
+  // Restores a backup in which the write of `commit` has `state`, and kKey has `text`.
+  void restore_key(const v1::CommitRequest& request, const v1::CommitResponse& commit, WriteState state,
+                   const std::string& text) {
+    const std::string id = "restore-" + text;
+    Client& admin = get_cluster().add_client(kNorth);
+    const auto call_admin = [&](const std::string& method, const google::protobuf::Message& message) {
+      return get_scenario().wait_for_call<v1::ChangeResponse>(
+          [&](auto done) { admin.call_admin<v1::ChangeResponse>(method, message, {}, done); });
+    };
+    const auto put_outcome = [&](WriteState next_state) {
+      const auto put = make_put_outcomes(get_cluster().get_map(), id, request, commit, next_state);
+      return get_scenario().wait_for_call<v1::PutOutcomesResponse>(
+          [&](auto done) { admin.put_outcomes(put, {}, done); });
+    };
+    ASSERT_TRUE(call_admin("BeginRestore", make_begin_restore(get_cluster().get_map(), id, kKey)));
+    run_for(1s);
+    ASSERT_TRUE(put_outcome(kUncertain));
+    ASSERT_TRUE(commit_at(coordinator, make_put(make_restore_id_prefix(id) + "1", kKey, text)));
+    ASSERT_TRUE(put_outcome(state));
+    v1::FinishRestoreRequest finish;
+    finish.set_id(id);
+    ASSERT_TRUE(call_admin("FinishRestore", finish));
+    run_for(1s);
+  }
+
+  // The history checker cannot follow restores, so these commits are not recorded.
+  v1::CommitResponse send_commit(const v1::CommitRequest& request, SiteId site) {
+    Client& client = get_cluster().add_client(site);
+    return get_scenario()
+        .wait_for_call<v1::CommitResponse>([&](auto done) { client.commit(request, {.timeout = 10s}, done); })
+        .value();
+  }
+};
+
+// The map still lists the second restore, whose record and outcome only North had.
+TEST_F(RestoreBeforeAcceptedLoss, ResendDoesNotConfirmAWriteThatALostRestoreHadReinstated) {
+  const v1::CommitRequest request = make_put("payment", kKey, "paid");
+  const v1::CommitResponse commit = send_commit(request, kNorth);
+  ASSERT_NO_FATAL_FAILURE(restore_key(request, commit, kReverted, "unpaid"));
+  cut_power(get_cluster().list_nodes(kSouth));
+  run_for(10s);
+  ASSERT_NO_FATAL_FAILURE(restore_key(request, commit, kInEffect, "paid"));
+  ASSERT_EQ(send_commit(request, kNorth).version(), commit.version());
+  ASSERT_NO_FATAL_FAILURE(destroy_north_and_accept_the_loss());
+  ASSERT_EQ(read_value().text(), "unpaid");
+  const v1::CommitResponse resend = send_commit(request, kSouth);
+  EXPECT_GT(resend.version(), commit.version());
+  EXPECT_EQ(read_value().text(), "paid");
+  EXPECT_EQ(send_commit(request, kSouth).version(), resend.version());
 }
 
 // No later entry comes from the record's log, so the volume does not know that it was applied.

@@ -1,6 +1,7 @@
 // Restores, as nodes with outdated maps see them.
 #include "common/outcome_restorer.h"
 #include "node/node.h"
+#include "tests/sim/restore_requests.h"
 #include "tests/sim/scenario_test.h"
 
 namespace twinstore::sim {
@@ -23,11 +24,7 @@ class RestoreTest : public ScenarioTest {
 
   // Returns once the owner of kKey knows the restore.
   void begin_restore(const std::string& id) {
-    v1::BeginRestoreRequest begin;
-    begin.mutable_restore()->set_id(id);
-    begin.mutable_restore()->set_prefix(kKey);
-    begin.mutable_restore()->set_updates_outcomes(true);
-    begin.mutable_restore()->set_source_cluster_id(get_cluster().get_map().get_settings().cluster_id());
+    const v1::BeginRestoreRequest begin = make_begin_restore(get_cluster().get_map(), id, kKey);
     Client& admin = get_cluster().add_client(kNorth, {get_owner()});
     ASSERT_TRUE(
         get_scenario().wait_for_call<v1::ChangeResponse>([&](const Completion<v1::ChangeResponse>& done) {
@@ -43,16 +40,8 @@ class RestoreTest : public ScenarioTest {
   void send_mark(const std::string& restore_id, const v1::CommitRequest& request,
                  const v1::CommitResponse& commit, NodeId node,
                  std::optional<Result<v1::PutOutcomesResponse>>& result) {
-    wire::StoredOutcome outcome =
-        make_transaction_plan(get_cluster().get_map(), request, {{"north/"}}, 0).outcome();
-    outcome.clear_request_hash();
-    *outcome.mutable_response() = commit;
-    outcome.set_key_spans(encode_spans({{KeyRange::from_key(kKey), kUncertain}}));
-    v1::PutOutcomesRequest put;
-    put.set_keyspace("north");
-    put.set_restore_id(restore_id);
-    put.add_outcomes()->set_cell_id(request.transaction_id());
-    put.mutable_outcomes(0)->set_value(outcome.SerializeAsString());
+    const v1::PutOutcomesRequest put =
+        make_put_outcomes(get_cluster().get_map(), restore_id, request, commit, kUncertain);
     get_cluster()
         .add_client(kNorth, {node})
         .put_outcomes(put, {.timeout = 10s},
@@ -154,6 +143,27 @@ TEST_F(RestoreTest, RestoreThatTheMapHasDroppedCannotContinue) {
   EXPECT_EQ(read_value().text(), "restored");
   // An application may use an id of the same form.
   EXPECT_TRUE(is_committed(commit_batch(std::string(id.size(), 'a'))));
+}
+
+TEST_F(RestoreTest, RestoreThatBeganBeforeAListedOneOfItsKeysIsRefused) {
+  start_cluster(1);
+  const Timestamp version =
+      wait_for_commit(start_commit(make_put("put", kKey, "a"), get_owner())).value().version();
+  Client& admin = get_cluster().add_client(kNorth);
+  const auto begin_at = [&](const std::string& id, const std::string& prefix, Timestamp begin_version) {
+    v1::BeginRestoreRequest begin = make_begin_restore(get_cluster().get_map(), id, prefix);
+    begin.mutable_restore()->set_begin_version(begin_version);
+    return get_scenario().wait_for_call<v1::ChangeResponse>(
+        [&](auto done) { admin.call_admin<v1::ChangeResponse>("BeginRestore", begin, {}, done); });
+  };
+  ASSERT_TRUE(begin_at("later", kKey, version));
+  const Result<v1::ChangeResponse> refused = begin_at("earlier", "north/", version - 1);
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code, ErrorCode::kFailedPrecondition);
+  EXPECT_TRUE(refused.error().message.starts_with("a later restore")) << refused.error().message;
+  EXPECT_TRUE(begin_at("disjoint", "north/y", version - 1));
+  run_for(1s);
+  EXPECT_EQ(get_cluster().get_map().get_settings().restores_size(), 2);
 }
 
 TEST_F(RestoreTest, OutcomeInTransitIsNotStoredAfterALaterRestoreHasBegun) {
