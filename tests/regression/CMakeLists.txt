@@ -13,8 +13,4 @@ foreach(script ${scripts})
   if(NOT ${name}_options)
     add_script_test(regression.${name} ${script})
   endif()
-  if(name STREQUAL backlog_expires_restored_moment)
-    # Its set-up fails if a command ends before its SIGKILL.
-    set_tests_properties(regression.${name} PROPERTIES SKIP_RETURN_CODE 2)
-  endif()
 endforeach()
