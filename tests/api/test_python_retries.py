@@ -13,7 +13,7 @@ from typing import Any
 from unittest import mock
 
 from twinstore import Add, Client, ClientConfig, TwinstoreError
-from twinstore.connection_pool import decode_response
+from twinstore.connection_pool import decode_response, parse_host
 
 CONFIG = ClientConfig({"north": ["https://north"], "south": ["https://south"]}, "ca.pem", "token", home_site="north")
 
@@ -232,10 +232,15 @@ class NodeSelectionTest(unittest.TestCase):
         """Only its last-ranked URL answers."""
         is_finished = threading.Event()
         self.addCleanup(is_finished.set)
-        self.pool_class().send_request = lambda url, *_: {"url": url} if url == self.urls[5] else is_finished.wait()
-        self.enterContext(mock.patch("twinstore.dispatcher.DIALER")).probe_hosts.return_value = [("node-5", 443)]
+        self.pool_class().send_request = lambda url, *_: {"url": url} if url == self.urls[-1] else is_finished.wait()
+        self.enterContext(mock.patch("twinstore.dispatcher.DIALER")).probe_hosts.return_value = [
+            parse_host(self.urls[-1])
+        ]
+        middle = len(self.urls) // 2
         with mock.patch("random.randrange", return_value=0):
-            return Client(replace(CONFIG, sites={"north": self.urls[:3], "south": self.urls[3:]}), timeout=timeout)
+            return Client(
+                replace(CONFIG, sites={"north": self.urls[:middle], "south": self.urls[middle:]}), timeout=timeout
+            )
 
     def test_call_after_slow_replies_finds_the_only_live_url_within_its_timeout(self) -> None:
         client = self.create_client_with_silent_urls(timeout=11)
@@ -243,10 +248,11 @@ class NodeSelectionTest(unittest.TestCase):
         self.assertEqual(client.call_admin("GetStatus"), {"url": self.urls[5]})
 
     def test_more_concurrent_calls_than_retry_tokens_find_the_only_live_url(self) -> None:
-        client = self.create_client_with_silent_urls(timeout=30)
+        self.urls = [f"https://node-{index}" for index in range(47)]
+        client = self.create_client_with_silent_urls(timeout=3)
         with ThreadPoolExecutor(60) as executor:
             replies = list(executor.map(client.call_admin, ["GetStatus"] * 60))
-        self.assertEqual(replies, [{"url": self.urls[5]}] * 60)
+        self.assertEqual(replies, [{"url": self.urls[-1]}] * 60)
 
 
 class ArgumentTypeTest(unittest.TestCase):

@@ -25,7 +25,7 @@ def measure_log_bytes(lab: Lab) -> int:
 def run_scenario() -> bool:
     options = "--nodes-per-site 2 --disks-per-node 1 --disk-groups 2 --volumes 8"
     with (
-        Lab(f"{options} --log-retention-mib 4", spreads_requests=True) as lab,
+        Lab(f"{options} --log-retention-mib 4", spreads_requests=True, retry_s=60) as lab,
         ThreadPoolExecutor(WRITER_COUNT) as executor,
     ):
         deadline = time.monotonic() + DURATION_S

@@ -27,7 +27,7 @@ def measure_files(directory: Path, pattern: str) -> int:
 
 
 def run_scenario() -> bool:
-    with Lab(f"{TOPOLOGY} --log-retention-mib 2 --write-buffer-mib 8", spreads_requests=True) as lab:
+    with Lab(f"{TOPOLOGY} --log-retention-mib 2 --write-buffer-mib 8", spreads_requests=True, retry_s=60) as lab:
         directories = sorted(lab.directory.glob("disks/*/*"))
         keys = [f"{('north', 'south', 'state')[index % 3]}/k/{index}" for index in range(RECORD_COUNT)]
         for start in range(0, len(keys), 100):

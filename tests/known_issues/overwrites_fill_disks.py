@@ -24,7 +24,7 @@ def write_records(lab: Lab, indexes: Iterable[int], retry_s: int) -> None:
 
 def run_scenario() -> bool:
     options = "--nodes-per-site 2 --disks-per-node 1 --disk-groups 2 --volumes 4"
-    with Lab(f"{options} --log-retention-mib 4 --write-buffer-mib 8", spreads_requests=True) as lab:
+    with Lab(f"{options} --log-retention-mib 4 --write-buffer-mib 8", spreads_requests=True, retry_s=60) as lab:
         lab.set_disk_faults(lab.list_disks(), capacity_bytes=200 << 20)
         for index in range(0, RECORD_COUNT, 100):
             write_records(lab, range(index, index + 100), retry_s=60)

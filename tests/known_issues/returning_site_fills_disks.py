@@ -25,7 +25,7 @@ def upload_photos(lab: Lab, indexes: Iterable[int]) -> None:
 
 def run_scenario() -> bool:
     with Lab(
-        "--disk-mode modelled --disks-per-node 1 --volumes 8 --log-retention-mib 16", spreads_requests=True
+        "--disk-mode modelled --disks-per-node 1 --volumes 8 --log-retention-mib 16", spreads_requests=True, retry_s=60
     ) as lab:
         lab.set_disk_faults(lab.list_disks(), capacity_bytes=CAPACITY_BYTES)
         photo_count = 0

@@ -37,7 +37,7 @@ def count_full_disk_refusals(lab: Lab, duration_s: int) -> int:
 
 def run_scenario() -> bool:
     options = "--nodes-per-site 2 --disks-per-node 1 --disk-groups 2 --volumes 4"
-    with Lab(f"{options} --log-retention-mib 4 --write-buffer-mib 8", spreads_requests=True) as lab:
+    with Lab(f"{options} --log-retention-mib 4 --write-buffer-mib 8", spreads_requests=True, retry_s=60) as lab:
         lab.set_disk_faults(lab.list_disks(), capacity_bytes=200 << 20)
         fill_disks(lab, 77)
         lab.default_nodes = [node for node in lab.nodes if node.startswith("south")]

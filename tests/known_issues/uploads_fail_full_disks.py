@@ -59,7 +59,9 @@ def upload_until_refused(lab: Lab) -> list[str]:
 
 
 def run_scenario() -> bool:
-    with Lab(f"{TOPOLOGY} --volumes 8 --log-retention-mib {CAPACITY_BYTES // 10 >> 20}", spreads_requests=True) as lab:
+    with Lab(
+        f"{TOPOLOGY} --volumes 8 --log-retention-mib {CAPACITY_BYTES // 10 >> 20}", spreads_requests=True, retry_s=60
+    ) as lab:
         lab.set_disk_faults(lab.list_disks(), capacity_bytes=CAPACITY_BYTES)
         time.sleep(1)
         pending_keys = upload_until_refused(lab)[::3]

@@ -46,7 +46,7 @@ def read_page(lab: Lab, node: str, page_token: str, limit: int) -> Reply:
 
 
 def check_scan() -> bool:
-    with Lab("--nodes-per-site 2 --disk-groups 2 --volumes 3") as lab:
+    with Lab("--nodes-per-site 3 --disk-groups 3 --volumes 6") as lab:
         # Large enough for a value file.
         values = dict.fromkeys(KEYS, "old") | dict.fromkeys(KEYS[::50], "old" * 10_000)
         lab.commit_mutations(*(make_put(key, value) for key, value in values.items()))

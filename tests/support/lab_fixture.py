@@ -130,9 +130,11 @@ class Lab:
     """A cluster in a temporary directory. Each thread has its own connections.
 
     A request without a node goes to a random one of `default_nodes`: all with `spreads_requests`, or else north-01.
+    `retry_s` is the default for how long require_reply and commit_mutations resend.
     """
 
-    def __init__(self, options: str = DEFAULT_OPTIONS, *, spreads_requests: bool = False) -> None:
+    def __init__(self, options: str = DEFAULT_OPTIONS, *, spreads_requests: bool = False, retry_s: float = 20) -> None:
+        self._retry_s = retry_s
         self._options = shlex.split(options)
         self._spreads_requests = spreads_requests
         self._processes: list[subprocess.Popen[str]] = []
@@ -292,10 +294,10 @@ class Lab:
         body: Json | bytes,
         priority: str = "counter",
         timeout_ms: int = 3000,
-        retry_s: float = 60,
+        retry_s: float | None = None,
     ) -> Json:
         """Returns the body of a successful reply. Resends for `retry_s`, then raises ApiError."""
-        deadline = time.monotonic() + retry_s
+        deadline = time.monotonic() + (self._retry_s if retry_s is None else retry_s)
         while (reply := self.send_request(node, method, body, priority, timeout_ms)).code != "ok":
             if time.monotonic() > deadline:
                 raise ApiError(f"{method} failed: {reply.code}: {reply.body.get('message')}", reply.code)
@@ -303,7 +305,7 @@ class Lab:
         return reply.body
 
     def commit_mutations(
-        self, *mutations: Json, transaction_id: str | None = None, node: str | None = None, retry_s: float = 60
+        self, *mutations: Json, transaction_id: str | None = None, node: str | None = None, retry_s: float | None = None
     ) -> Json:
         request = make_commit(*mutations, transaction_id=transaction_id)
         return self.require_reply(node, "Commit", request, retry_s=retry_s)
