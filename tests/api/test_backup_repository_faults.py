@@ -1,6 +1,7 @@
 """A continuous backup whose location loses objects or is full, or whose name is in use."""
 
 import contextlib
+import os
 import re
 import resource
 import shutil
@@ -13,7 +14,9 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from backup_test_case import BackupTestCase, wait_until
-from twinstore import Add, Put, TwinstoreError
+from twinstore import Add, Delete, Put, TwinstoreError
+
+MAX_FILE_BYTES = 32 << 10
 
 
 class RepositoryFaultTest(BackupTestCase):
@@ -29,15 +32,36 @@ class RepositoryFaultTest(BackupTestCase):
             if int(path.name) >= first_index:
                 path.unlink()
 
+    def start_limited_follower(self, arguments: str, max_file_bytes: int, stderr: int) -> subprocess.Popen[bytes]:
+        def limit_file_size() -> None:
+            signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+            resource.setrlimit(resource.RLIMIT_FSIZE, (max_file_bytes, max_file_bytes))
+
+        command = f"twinstore backup follow {arguments} --key-file key --config {self.config_path}"
+        follower = subprocess.Popen(command.split(), cwd=self.directory, stderr=stderr, preexec_fn=limit_file_size)
+        self.addCleanup(self.stop_follower, follower)
+        return follower
+
+    def write_unfinished_base(self, name: str) -> list[int]:
+        """Needs a record above MAX_FILE_BYTES, whose chunk then fails. Returns the first segments of all bases."""
+        arguments = f"{name} north/{name}/ --name {name} --base-interval-days 0"
+        follower = self.start_limited_follower(arguments, MAX_FILE_BYTES, subprocess.PIPE)
+        assert follower.stderr
+        with follower.stderr as lines:
+            self.assertIn(b"/base-", next(line for line in lines if b"File too large" in line))
+            self.stop_follower(follower)
+        return sorted(int(path.name.removeprefix("base-")) for path in self.directory.glob(f"{name}/base-*"))
+
     def check_restore_after_lost_segments(
         self, name: str, get_first_index: Callable[[list[int]], int], *, loses_moments: bool
     ) -> None:
-        key = f"north/{name}/license"
-        self.client.commit([Put(key, "valid")])
-        first_segments = self.write_three_bases(name)
+        key, large_key = f"north/{name}/license", f"north/{name}/photo"
+        self.client.commit([Put(key, "valid"), Put(large_key, os.urandom(2 * MAX_FILE_BYTES))])
+        self.write_three_bases(name)
+        first_segments = self.write_unfinished_base(name)
         [(first_version, _)] = self.list_periods(name)
         self.remove_segments(name, get_first_index(first_segments))
-        version = self.client.commit([Put(key, "revoked")]).version
+        version = self.client.commit([Put(key, "revoked"), Delete(large_key)]).version
         follower = self.start_follower(f"{name} north/{name}/ --name {name}")
         self.wait_for_backup(name, version)
         self.assertIsNone(follower.poll())
@@ -46,9 +70,8 @@ class RepositoryFaultTest(BackupTestCase):
             set(first_segments[:2]), {int(path.name[5:]) for path in self.directory.glob(f"{name}/base-*")}
         )
         has_gap = [first for first, _ in self.list_periods(name)] != [first_version]
-        # The follower may have completed the third base just before it was stopped, which also leaves a gap.
-        self.assertTrue(has_gap or not loses_moments)
-        self.run_backup(f"verify {name}", exit_code=int(has_gap))
+        self.assertEqual(has_gap, loses_moments)
+        self.run_backup(f"verify {name}", exit_code=int(loses_moments))
         self.run_backup(f"restore {name} --into south")
         self.assertEqual(self.scan_values(f"south/{name}/"), {f"south/{name}/license": "revoked"})
 
@@ -164,10 +187,6 @@ class RepositoryFaultTest(BackupTestCase):
     def check_retention_in_full_directory(
         self, name: str, *, has_damaged_segment: bool, has_damaged_chunks: bool = False
     ) -> None:
-        def forbid_writes() -> None:
-            signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
-            resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
-
         version = self.client.commit([Put(f"north/{name}/a", 1)]).version
         follower = self.start_follower(f"{name} north/{name}/ --name {name} --base-interval-days 0")
         wait_until(lambda: len(list(self.directory.glob(f"{name}/base-*"))) >= 4, "the fourth base has begun")
@@ -180,11 +199,7 @@ class RepositoryFaultTest(BackupTestCase):
                 for path in base.glob("*[0-9]"):
                     path.write_bytes(b"")
         arguments = f"{name} north/{name}/ --name {name} --retention-days 0"
-        command = f"twinstore backup follow {arguments} --key-file key --config {self.config_path}"
-        follower = subprocess.Popen(
-            command.split(), cwd=self.directory, stderr=subprocess.DEVNULL, preexec_fn=forbid_writes
-        )
-        self.addCleanup(self.stop_follower, follower)
+        follower = self.start_limited_follower(arguments, 0, subprocess.DEVNULL)
         wait_until(lambda: not (self.directory / f"{name}/base-0000000001").exists(), "the first base is deleted")
         self.stop_follower(follower)
         self.assertGreater(self.list_periods(name)[-1][1], version)
