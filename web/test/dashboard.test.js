@@ -160,6 +160,15 @@ test("a token with a prefix is told why it sees no events", async () => {
   await page.getByRole("button", { name: "Sign out" }).click();
 });
 
+test("a monitor token sees status, statistics and events", async () => {
+  await signIn(runCommand("token", "create", "wallboard", "--role", "monitor").trim());
+  await waitForText("#health", "ok");
+  await runWithRequests("Get", { keys: ["south/a"] }, () => waitForPositiveRate("Succeeded/s"));
+  await page.locator(".events li", { hasText: "CLUSTER_CREATED" }).waitFor({ state: "attached" });
+  assert.doesNotMatch(await getText("body"), /could not be read/);
+  await page.getByRole("button", { name: "Sign out" }).click();
+});
+
 test("a healthy cluster shows its service, disks, copies, latency and versions", async () => {
   await signIn(config.token);
   await waitForText("#health", "ok");
