@@ -26,7 +26,7 @@ No test had a `COST`, so the one-CPU tests filled each gap, and the wide tests r
 | `COST` starts long tests first. | 595 to 456 s, in a model of CTest's scheduler with the durations above. The bound for the reserved CPUs is 443 s. |
 | `PROCESSORS` follows measured use. | The bound falls from 566 to 443 s in that model. An idle lab uses 0.8 cores and reserves 2. A drill uses 1.9 and reserves 3; an overload drill uses 2.5 and reserves 4. The etcd and network tests now reserve 2. |
 | Each Python class is a test, and so is each case of the long backup classes. | No Python test needs over about 115 s, where two files needed over 300 s. A lab starts in 1.1 s. |
-| Temporary files are in memory, except for the storage and disk tests and the two power-loss drills. | Removes the stalls that tests caused each other. In the failed drill, the median latency rose from 19 to 710 ms for three seconds, until its client's 40 connections were taken. A stall of the shared disk is the likely cause, but was not traced. In memory, the three drills that allow no failed request passed 12 of 12 runs, at twice their reserved density. |
+| Temporary files are in memory, except for the storage and disk tests and the tests that inject power losses under load. | Removes the stalls that tests caused each other. In the failed drill, the median latency rose from 19 to 710 ms for three seconds, until its client's 40 connections were taken. A stall of the shared disk is the likely cause, but was not traced. In memory, the three drills that allow no failed request passed 12 of 12 runs, at twice their reserved density. |
 | Each lab test has its own session. | With `sched_autogroup`, each process of a lab got the CPU share of all of CTest's children together. Six copies of a test with 60 client threads took 20 and 20 s with `setsid`, and 28 and 32 s without. 11 of 36 clients had no timeout, against 3 of 36. |
 
 The rule of `make known-issues` is now that a script passes only if its bug shows. In one run on overloaded CPUs, 18 of 24 did. That is why they cannot be strict within `make test`.

@@ -48,4 +48,6 @@ controllers wait for all five, or for an operator. The false statement needs all
 
 ## Tests
 
+Each new browser test fails on 160e5a6, and `OutageConfirmationTest` fails without the second load.
+
 `ServiceStatusTest`, `OutageConfirmationTest`, `LatencyBaselineTest`, `Metrics`, and six cases of `web/test/dashboard.test.js`.

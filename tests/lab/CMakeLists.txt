@@ -22,7 +22,9 @@ function(add_drill_test name)
   # These overload their clusters, or allow no request to fail.
   elseif(name MATCHES "^(overload|deferred-work|retry-storm|rolling-restart|site-drain|hardware-changes)")
     set_tests_properties(Drill.${name} PROPERTIES ${HEAVY_TEST_PROPERTIES})
-  elseif(name MATCHES "^power-loss")
+  endif()
+  # These inject power losses. In memory a sync takes no time, so few writes would be unsynced.
+  if(name MATCHES "^(power-loss|chaos|resync|report-totals)")
     set_tests_properties(Drill.${name} PROPERTIES ${REAL_DISK_PROPERTIES})
   endif()
 endfunction()
