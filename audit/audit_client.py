@@ -9,7 +9,19 @@ import uuid
 from collections import deque
 from pathlib import Path
 
-from audit_history import ALREADY_EXISTS, BROKEN, NO_REPLY, NOT_SENT, OK, REFUSALS, Call, Json, Recorder, get_time
+from audit_history import (
+    BROKEN,
+    NO_REPLY,
+    NOT_SENT,
+    OK,
+    OTHER_OUTCOME_KEY,
+    REFUSALS,
+    USED_ID_RESULTS,
+    Call,
+    Json,
+    Recorder,
+    get_time,
+)
 
 REQUEST_TIMEOUT_MS = 2000
 # A node that sends nothing for this long has missed the request's timeout.
@@ -67,7 +79,7 @@ class Client:
         self._exchange_messages(call, timeout_ms)
         call.end = get_time()
         self.cluster.recorder.append_entry(call)
-        if call.result not in (OK, ALREADY_EXISTS, "resource_exhausted") and timeout_ms == REQUEST_TIMEOUT_MS:
+        if call.result not in (OK, *USED_ID_RESULTS, "resource_exhausted") and timeout_ms == REQUEST_TIMEOUT_MS:
             self.cluster.backoff_ends[call.url] = call.end + NODE_BACKOFF_S
         return call
 
@@ -75,7 +87,7 @@ class Client:
         """Repeats the request until it has an outcome or its id is taken. Raises TimeoutError at `deadline`."""
         while (call := self.send_request(method, request)).result not in (
             OK,
-            ALREADY_EXISTS,
+            *USED_ID_RESULTS,
         ) and not call.is_type_error:
             if get_time() > deadline:
                 raise TimeoutError(f"{method} {json.dumps(request)[:200]} failed with {call.result}: {call.response}")
@@ -160,6 +172,8 @@ class Client:
         self._connections[call.url] = connection
         call.response = json.loads(body)
         call.result = OK if reply.status == 200 else call.response["code"]
+        if call.result == "failed_precondition" and "under another outcome key" in call.response["message"]:
+            call.result = OTHER_OUTCOME_KEY
         # A refusal counts only with the node's header. The audit reports a missing or surplus one as unexpected.
         has_header = reply.getheader("Twinstore-Not-Applied") == "true"
         if call.result in REFUSALS and not has_header:

@@ -20,6 +20,9 @@ PENDING = "pending"
 
 NOT_FOUND = "OUTCOME_NOT_FOUND"
 ALREADY_EXISTS = "already_exists"
+# The failed_precondition of a request whose keyspace name has a commit with another outcome key.
+OTHER_OUTCOME_KEY = "other_outcome_key"
+USED_ID_RESULTS = (ALREADY_EXISTS, OTHER_OUTCOME_KEY)
 
 # The method of an entry that holds the records of a restored backup.
 RESTORE = "Restore"
@@ -27,7 +30,7 @@ RESTORE = "Restore"
 SHARED_ID_PREFIX = "shared-"
 
 # Results after which the attempt must have applied nothing.
-REFUSALS = frozenset({NOT_SENT, "resource_exhausted", "unavailable", "invalid_argument", ALREADY_EXISTS})
+REFUSALS = frozenset({NOT_SENT, "resource_exhausted", "unavailable", "invalid_argument", *USED_ID_RESULTS})
 
 _CLOCK_OFFSET = time.time() - time.monotonic()
 
@@ -148,7 +151,7 @@ class Transaction:
     @property
     def is_refused(self) -> bool:
         has_type_error = any(call.is_type_error for call in self.attempts)
-        has_lost_id = self.attempts[-1].result == ALREADY_EXISTS and not self.replies
+        has_lost_id = self.attempts[-1].result in USED_ID_RESULTS and not self.replies
         return has_type_error or has_lost_id or all(call.result in REFUSALS for call in self.attempts)
 
     @property

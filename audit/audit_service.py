@@ -13,6 +13,7 @@ from audit_history import (
     NO_REPLY,
     NOT_SENT,
     OK,
+    OTHER_OUTCOME_KEY,
     PENDING,
     Call,
     History,
@@ -143,7 +144,8 @@ def check_replies(history: History) -> Iterator[Violation]:
         # check_shared_ids and check_feeds judge used ids and expired feeds.
         is_expected = (
             call.is_type_error
-            or (call.method, call.result) in (("Scan", "aborted"), ("Commit", ALREADY_EXISTS))
+            or (call.method, call.result)
+            in (("Scan", "aborted"), ("Commit", ALREADY_EXISTS), ("Commit", OTHER_OUTCOME_KEY))
             or is_expiry(call)
         )
         if call.result not in EXPECTED_RESULTS and not is_expected:

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from audit_client import Client, Cluster
-from audit_history import ALREADY_EXISTS, SHARED_ID_PREFIX, Json, Transaction, get_time
+from audit_history import ALREADY_EXISTS, SHARED_ID_PREFIX, USED_ID_RESULTS, Json, Transaction, get_time
 from audit_load import KEYSPACES, Worker, make_put, make_transaction_id
 from audit_records import Violation
 
@@ -49,9 +49,14 @@ def check_shared_ids(transactions: dict[str, Transaction]) -> Iterator[Violation
             if transaction.is_committed and any(rival.is_committed for rival in rivals):
                 yield "exactly-once", f"id {transaction_id} committed {transaction.id} and another under one name"
             for call in transaction.attempts:
-                if call.result != ALREADY_EXISTS:
+                if call.result not in USED_ID_RESULTS:
                     continue
-                if not any(rival.attempts[0].start < call.end for rival in rivals):
+                has_same_key = {
+                    rival.request.get("outcomeKey") == transaction.request.get("outcomeKey")
+                    for rival in rivals
+                    if rival.attempts[0].start < call.end
+                }
+                if (call.result == ALREADY_EXISTS) not in has_same_key:
                     yield "exactly-once", f"Commit {call.id} got {call.result}, but no other request has its name"
                 if transaction.replies and transaction.replies[0].end < call.start:
                     yield "exactly-once", f"Commit {call.id} got {call.result} after its own outcome"

@@ -312,7 +312,9 @@ Result<ApiService::CallPointer> ApiService::parse_call(const HttpRequest& head, 
   const Result<Duration> timeout = parse_timeout(head.headers);
   if (!timeout) return tl::unexpected(timeout.error());
   const Time deadline = runtime_.now() + *timeout - get_reply_margin(*priority, *timeout);
-  const RequestContext context{*priority, deadline, &(*credential)->prefixes()};
+  // A reader looks up the transactions of others, so its prefixes say nothing about their names.
+  const RequestContext context{*priority, deadline,
+                               can_write(**credential) ? &(*credential)->prefixes() : nullptr};
   return admit_call(
       head, route,
       std::make_shared<RpcCall>(runtime_, memory_, *route.method, codec, context, std::move(*credential)));
