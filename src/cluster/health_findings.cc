@@ -140,9 +140,11 @@ void add_service_findings(const ClusterMap& map, const StatusEvidence& evidence,
                    "Volumes that take over a quarter of a disk, and will refuse data at half",
                    kLargeVolumeAction, list_volumes_of_size(wire::VOLUME_SIZE_LARGE));
 
+  // While the cluster fails requests, the last retry of any client has a short timeout.
+  const bool are_retries_likely = status.counters().refused_count() + status.counters().failed_count() > 0;
   std::set<std::string> offices;
   for (const auto& [node, report] : evidence.node_reports) {
-    if (report->service().short_timeout_failed_count() > 0)
+    if (!are_retries_likely && report->service().short_timeout_failed_count() > 0)
       offices.insert(report->service().short_timeout_office());
   }
   add_name_finding(

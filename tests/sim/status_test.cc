@@ -51,8 +51,11 @@ TEST_F(ServiceStatusTest, CountersThatTimeOutLowerHealth) {
   start_cluster(1);
   const FaultId fault = drop_messages(Message::kAppend);
   ASSERT_FALSE(wait_for_commit(start_commit(make_put("stalled", kKey, "new"), get_owner())));
+  ASSERT_FALSE(wait_for_commit(start_commit(make_put("stalled", kKey, "new"), get_owner(), 50ms)));
   run_for(500ms);
   const v1::GetStatusResponse status = get_status();
+  EXPECT_GT(status.counters().short_timeout_failed_count(), 0);
+  EXPECT_THAT(status.findings(), testing::Not(has_code("CLIENT_TIMEOUTS_TOO_SHORT")));
   EXPECT_THAT(status.findings(), has_code("COUNTERS_REFUSED"));
   EXPECT_GT(status.counters().failed_count(), 0);
   EXPECT_EQ(status.counters().state(), v1::SERVICE_STATE_PARTIAL);
