@@ -23,7 +23,8 @@ add_subdirectory(proto)
 # libstdc++ 12 calls its own deprecated functions in std::stable_sort.
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-designated-field-initializers -Wno-deprecated-declarations)
 # Each directory depends only on those before it.
-foreach(directory common disk storage cluster replication transaction admission net node controller client backup cli)
+foreach(directory common disk storage cluster replication transaction scan feed admission net node controller client
+    import backup cli)
   add_subdirectory(src/${directory})
 endforeach()
 add_subdirectory(lab)

@@ -54,7 +54,7 @@ def check_shared_ids(transactions: dict[str, Transaction]) -> Iterator[Violation
                 has_same_key = {
                     rival.request.get("outcomeKey") == transaction.request.get("outcomeKey")
                     for rival in rivals
-                    if rival.attempts[0].start < call.end
+                    if not rival.is_refused and rival.attempts[0].start < call.end
                 }
                 if (call.result == ALREADY_EXISTS) not in has_same_key:
                     yield "exactly-once", f"Commit {call.id} got {call.result}, but no other request has its name"

@@ -20,8 +20,19 @@ foreach(name client net common proto)
 endforeach()
 add_test(NAME packaging.client_links_into_shared_library COMMAND ${CMAKE_CXX_COMPILER} -shared -fuse-ld=lld-22
   -Wl,--whole-archive ${installed_archives} -Wl,--no-whole-archive -o client_link_test.so)
-install(DIRECTORY src/client src/common src/net ${PROJECT_BINARY_DIR}/proto/twinstore
-  DESTINATION include/twinstore COMPONENT client FILES_MATCHING PATTERN "*.h")
+# The two clients, the event loop and HTTP client that an asynchronous one runs on, and what these headers include.
+set(public_headers client/blocking_client.h client/client.h client/client_config.h client/transaction.h
+  client/busy_retry.h net/event_loop.h net/http_client.h net/tls_context.h common/connect_protocol.h common/http.h
+  common/ids.h common/message_codec.h common/result.h common/runtime.h common/tls_files.h)
+foreach(header ${public_headers})
+  cmake_path(GET header PARENT_PATH directory)
+  install(FILES src/${header} DESTINATION include/twinstore/${directory} COMPONENT client)
+endforeach()
+install(DIRECTORY ${PROJECT_BINARY_DIR}/proto/twinstore/v1
+  DESTINATION include/twinstore/twinstore COMPONENT client FILES_MATCHING PATTERN "*.h")
+add_test(NAME packaging.installed_headers_compile COMMAND sh -ec "rm -rf client_install
+  ${CMAKE_COMMAND} --install . --component client --prefix client_install; cd client_install/include/twinstore
+  printf '#include <%s>\\n' */*.h | ${CMAKE_CXX_COMPILER} -std=c++20 -fsyntax-only -I . -x c++ -")
 install(EXPORT TwinstoreTargets NAMESPACE Twinstore:: DESTINATION lib/cmake/Twinstore COMPONENT client)
 write_basic_package_version_file(TwinstoreConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/TwinstoreConfig.cmake ${PROJECT_BINARY_DIR}/TwinstoreConfigVersion.cmake

@@ -1,7 +1,10 @@
 # Builds the .cc files of the current directory, except main.cc, as library twinstore_<name>.
-# The remaining arguments are its dependencies.
+# The remaining arguments are its dependencies, and then the SUBDIRECTORIES that belong to it. It includes
+# src/upgrade/<name>, whose readers of old formats both call it and are called by it.
 function(add_twinstore_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  cmake_parse_arguments(PARSE_ARGV 1 ARG "" "" SUBDIRECTORIES)
+  list(TRANSFORM ARG_SUBDIRECTORIES APPEND /*.cc)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc ${ARG_SUBDIRECTORIES} ${PROJECT_SOURCE_DIR}/src/upgrade/${name}/*.cc)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   if(sources)
     add_library(twinstore_${name} STATIC ${sources})
@@ -12,5 +15,5 @@ function(add_twinstore_library name)
   endif()
   target_include_directories(twinstore_${name} ${scope}
     $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src> $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}>)
-  target_link_libraries(twinstore_${name} ${scope} ${ARGN})
+  target_link_libraries(twinstore_${name} ${scope} ${ARG_UNPARSED_ARGUMENTS})
 endfunction()

@@ -44,7 +44,7 @@ a chunk's file name, and a commit moved before the restore that now blocks it. T
 `webhook_misses_escalation` failed its set-up beside other labs, and passed alone.
 
 Independent checks found [one lost update](bugs/bug-L17-recovered-add-keeps-version.md) and [eight faults of exactly once](measurements/exactly-once-check-09c68b7.md), one of them a new silent loss. All but a misleading message are fixed.
-The fixes changed what two models and the audit accept under a shared keyspace name. **Those three test changes, and the test repairs after [the review](measurements/changed-tests-since-160e5a6.md), had no second reader.**
+The fixes changed what two models and the audit accept under a shared keyspace name. A second reader found that two of them counted refused requests as rivals; both are stricter now.
 
 ## Missed gates
 

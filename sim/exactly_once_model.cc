@@ -301,9 +301,19 @@ class TransactionChecker {
   // Whether other mutations are in effect that were sent with another outcome key. The node cannot tell them
   // from another transaction's.
   [[nodiscard]] bool may_meet_other_outcome_key(const Call& call) const {
+    const auto get_outcome_key = [&](const Call& request) -> const std::string& {
+      return request.outcome_key.empty() ? transaction_.outcome_key : request.outcome_key;
+    };
+    const auto may_have_executed = [&](const Call& other) {
+      return std::ranges::any_of(history_.executions, [&](const Execution& execution) {
+        return execution.variant == other.variant && other.start <= execution.time &&
+               execution.time <= call.end &&
+               (other.reply == Reply::kUnknown || other.response.version() == execution.version);
+      });
+    };
     return call.variant != Model::kNoVariant && std::ranges::any_of(history_.calls, [&](const Call* other) {
-             return other->kind == Call::Kind::kCommit && other->start <= call.end &&
-                    other->outcome_key != call.outcome_key && other->variant != call.variant &&
+             return other->kind == Call::Kind::kCommit && other->variant != call.variant &&
+                    get_outcome_key(*other) != get_outcome_key(call) && may_have_executed(*other) &&
                     has_whole_effect(call, other->variant);
            });
   }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "admission/admission_times.h"
+#include "common/admission_times.h"
 #include "common/moving_average.h"
 
 namespace twinstore {

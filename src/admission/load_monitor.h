@@ -3,13 +3,13 @@
 #include <map>
 #include <set>
 
-#include "admission/admission_times.h"
 #include "admission/counter_baseline.h"
-#include "admission/live_traffic.h"
-#include "admission/rolling_minimum.h"
 #include "cluster/cluster_map.h"
+#include "common/admission_times.h"
+#include "common/rolling_minimum.h"
 #include "common/timing.h"
 #include "common/transport.h"
+#include "replication/pacing/live_traffic.h"
 #include "storage/disk_store.h"
 
 namespace twinstore {

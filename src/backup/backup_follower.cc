@@ -8,7 +8,7 @@
 #include "backup/repository_writer.h"
 #include "backup/retention.h"
 #include "backup/timeline.h"
-#include "common/restore_history.h"
+#include "cluster/restore_history.h"
 #include "common/text.h"
 #include "twinstore/v1/admin.pb.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "backup/backup.h"
 #include "backup/maintenance_plan.h"
-#include "client/backup.h"
 
 namespace twinstore {
 

@@ -2,8 +2,8 @@
 
 #include <stop_token>
 
+#include "backup/backup.h"
 #include "backup/repository.h"
-#include "client/backup.h"
 
 namespace twinstore {
 

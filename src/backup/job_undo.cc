@@ -8,10 +8,10 @@
 
 #include "backup/base_reader.h"
 #include "backup/retention.h"
+#include "cluster/restore_identity.h"
+#include "cluster/stored_outcome.h"
 #include "common/connect_protocol.h"
 #include "common/keys.h"
-#include "common/restore_identity.h"
-#include "common/stored_outcome.h"
 #include "common/text.h"
 
 namespace twinstore {

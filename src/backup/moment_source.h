@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "backup/repository.h"
-#include "client/restore_source.h"
+#include "backup/restore_source.h"
 
 namespace twinstore {
 

@@ -1,6 +1,6 @@
 #include "backup/retention.h"
 
-#include "common/restore_history.h"
+#include "cluster/restore_history.h"
 #include "common/runtime.h"
 
 namespace twinstore {

@@ -6,8 +6,8 @@
 #include "backup/base_reader.h"
 #include "backup/base_writer.h"
 #include "backup/retention.h"
+#include "cluster/restore_history.h"
 #include "common/keys.h"
-#include "common/restore_history.h"
 #include "common/token.h"
 
 namespace twinstore {

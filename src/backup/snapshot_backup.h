@@ -2,8 +2,8 @@
 
 // A snapshot backup is a repository with one base, whose chunks are all from one snapshot, and no segments.
 
+#include "backup/backup.h"
 #include "backup/repository.h"
-#include "client/backup.h"
 
 namespace twinstore {
 

@@ -11,8 +11,8 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/restore_history.h"
 #include "common/job_scope.h"
-#include "common/restore_history.h"
 #include "twinstore/v1/record.pb.h"
 
 namespace twinstore {

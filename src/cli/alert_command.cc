@@ -8,7 +8,7 @@
 #include "cli/client_command.h"
 #include "cli/command.h"
 #include "cli/path_argument.h"
-#include "client/alert_policy.h"
+#include "cluster/alert_policy.h"
 #include "net/http_client.h"
 
 namespace twinstore {

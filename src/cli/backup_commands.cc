@@ -2,7 +2,9 @@
 
 #include <fmt/chrono.h>
 
+#include "backup/backup.h"
 #include "backup/moment_source.h"
+#include "backup/restore_session.h"
 #include "backup/retention.h"
 #include "backup/snapshot_backup.h"
 #include "backup/timeline.h"
@@ -12,8 +14,6 @@
 #include "cli/path_argument.h"
 #include "cli/repository_arguments.h"
 #include "cli/termination.h"
-#include "client/backup.h"
-#include "client/restore_session.h"
 #include "common/text.h"
 
 namespace twinstore {

@@ -18,12 +18,12 @@
 #include "cli/progress_printer.h"
 #include "cli/rejects_file.h"
 #include "cli/termination.h"
-#include "client/importer.h"
-#include "client/record_file.h"
 #include "common/files.h"
 #include "common/keys.h"
 #include "common/text.h"
 #include "common/token.h"
+#include "import/importer.h"
+#include "import/record_file.h"
 
 namespace twinstore {
 namespace {

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "client/record_file.h"
+#include "import/record_file.h"
 
 namespace twinstore {
 

@@ -4,8 +4,8 @@
 
 #include <CLI/CLI.hpp>
 
+#include "backup/backup.h"
 #include "backup/repository.h"
-#include "client/backup.h"
 
 namespace twinstore {
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "cluster/counter_service.h"
+#include "cluster/restore_history.h"
 #include "cluster/site_condition.h"
-#include "common/restore_history.h"
 
 namespace twinstore {
 namespace {

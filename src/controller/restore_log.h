@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/restore_history.h"
+#include "cluster/restore_history.h"
 #include "common/result.h"
 
 namespace twinstore {

@@ -1,5 +1,5 @@
 find_package(prometheus-cpp REQUIRED)
-add_twinstore_library(node twinstore_transaction twinstore_admission prometheus-cpp::core)
+add_twinstore_library(node twinstore_feed twinstore_admission prometheus-cpp::core)
 
 # ccache 4.7 does not notice a change of a file that #embed includes, so their hash is part of the command line.
 file(GLOB web_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/*.html ${PROJECT_SOURCE_DIR}/web/*.css

@@ -3,18 +3,18 @@
 #include <algorithm>
 #include <charconv>
 
+#include "cluster/restore_history.h"
+#include "cluster/restore_identity.h"
 #include "common/address.h"
 #include "common/key_range.h"
-#include "common/restore_history.h"
-#include "common/restore_identity.h"
 #include "common/text.h"
+#include "feed/change_position.h"
 #include "node/access_policy.h"
-#include "node/change_position.h"
 #include "node/dashboard.h"
 #include "node/metrics.h"
 #include "node/request_validation.h"
 #include "node/token_scope.h"
-#include "transaction/scan_request.h"
+#include "scan/scan_request.h"
 #include "transaction/transaction_plan.h"
 #include "twinstore/v1/admin.pb.h"
 

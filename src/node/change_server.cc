@@ -1,7 +1,7 @@
 #include "node/change_server.h"
 
 #include "cluster/timestamp_samples.h"
-#include "node/change_position.h"
+#include "feed/change_position.h"
 
 namespace twinstore {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/change_reply_builder.h"
+#include "feed/change_reply_builder.h"
 #include "node/volume_host.h"
 
 namespace twinstore {

@@ -2,7 +2,7 @@
 
 #include "cluster/outvoted_copy.h"
 #include "replication/write_set.h"
-#include "transaction/replica_scrubber.h"
+#include "scan/replica_scrubber.h"
 
 namespace twinstore {
 

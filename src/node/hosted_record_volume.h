@@ -3,10 +3,10 @@
 #include <set>
 
 #include "node/hosted_volume.h"
+#include "scan/snapshot_receiver.h"
+#include "scan/snapshot_sender.h"
 #include "transaction/gap_filler.h"
 #include "transaction/read_only_owner.h"
-#include "transaction/snapshot_receiver.h"
-#include "transaction/snapshot_sender.h"
 #include "transaction/takeover_barrier.h"
 #include "transaction/volume_owner.h"
 

@@ -3,13 +3,11 @@
 #include <vector>
 
 #include "admission/admission_controller.h"
-#include "admission/fragment_receiver.h"
 #include "admission/link_delay_detector.h"
-#include "admission/repair_pacer.h"
 #include "cluster/map_follower.h"
 #include "cluster/settings_follower.h"
+#include "feed/change_coordinator.h"
 #include "node/api_service.h"
-#include "node/change_coordinator.h"
 #include "node/change_server.h"
 #include "node/delay_meter.h"
 #include "node/outcome_writer.h"
@@ -19,9 +17,11 @@
 #include "node/statistics_collector.h"
 #include "node/transaction_service.h"
 #include "node/volume_host.h"
+#include "replication/pacing/fragment_receiver.h"
+#include "replication/pacing/repair_pacer.h"
+#include "scan/replica_scrubber.h"
+#include "scan/scan_coordinator.h"
 #include "transaction/commit_router.h"
-#include "transaction/replica_scrubber.h"
-#include "transaction/scan_coordinator.h"
 
 namespace twinstore {
 

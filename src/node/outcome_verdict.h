@@ -2,8 +2,8 @@
 
 // What the outcome cells say about a request.
 
+#include "cluster/stored_outcome.h"
 #include "common/result.h"
-#include "common/stored_outcome.h"
 
 namespace twinstore {
 

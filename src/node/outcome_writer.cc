@@ -4,8 +4,8 @@
 #include <map>
 #include <set>
 
+#include "cluster/outcome_restorer.h"
 #include "common/keys.h"
-#include "common/outcome_restorer.h"
 #include "common/text.h"
 
 namespace twinstore {

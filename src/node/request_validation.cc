@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
+#include "cluster/stored_outcome.h"
 #include "cluster/timestamp_samples.h"
 #include "common/job_scope.h"
 #include "common/keys.h"
-#include "common/stored_outcome.h"
 #include "common/text.h"
 
 namespace twinstore {

@@ -3,12 +3,12 @@
 #include <map>
 
 #include "admission/admission_controller.h"
-#include "admission/repair_pacer.h"
 #include "cluster/status.h"
 #include "node/disk_set.h"
 #include "node/service_monitor.h"
 #include "node/statistics_source.h"
 #include "replication/context.h"
+#include "replication/pacing/repair_pacer.h"
 
 namespace twinstore {
 

@@ -4,7 +4,7 @@
 
 #include "common/keys.h"
 #include "common/text.h"
-#include "transaction/record_snapshot.h"
+#include "transaction/snapshot/record_snapshot.h"
 
 namespace twinstore {
 namespace {

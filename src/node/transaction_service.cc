@@ -4,9 +4,9 @@
 
 #include "common/keys.h"
 #include "common/text.h"
-#include "node/old_outcomes.h"
 #include "transaction/record_cell.h"
 #include "transaction/split_outcome.h"
+#include "upgrade/node/old_outcomes.h"
 
 namespace twinstore {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "cluster/outvoted_copy.h"
 #include "common/check.h"
-#include "node/snapshot_retention.h"
 #include "replication/write_set.h"
+#include "scan/snapshot_retention.h"
 
 namespace twinstore {
 namespace {

@@ -7,7 +7,7 @@
 #include "node/hosted_commit_log.h"
 #include "node/hosted_record_volume.h"
 #include "node/tick_schedule.h"
-#include "transaction/owner_scan_server.h"
+#include "scan/owner_scan_server.h"
 
 namespace twinstore {
 

@@ -1,1 +1,1 @@
-add_twinstore_library(replication twinstore_cluster)
+add_twinstore_library(replication twinstore_cluster SUBDIRECTORIES pacing)

@@ -7,7 +7,7 @@
 #include "common/transport.h"
 #include "replication/in_flight_messages.h"
 #include "replication/lease_table.h"
-#include "replication/resync_pacer.h"
+#include "replication/pacing/resync_pacer.h"
 #include "storage/disk_store.h"
 
 namespace twinstore {

@@ -4,9 +4,9 @@
 
 #include "cluster/outvoted_copy.h"
 #include "common/check.h"
-#include "replication/lineage_reconstruction.h"
 #include "replication/recovery_evidence.h"
 #include "replication/write_set.h"
+#include "upgrade/replication/lineage_reconstruction.h"
 
 namespace twinstore {
 namespace {

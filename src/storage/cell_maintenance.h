@@ -1,8 +1,8 @@
 #pragma once
 
-#include "storage/cell_migration.h"
 #include "storage/cell_store.h"
 #include "storage/space_reclaimer.h"
+#include "upgrade/storage/cell_migration.h"
 
 namespace twinstore {
 

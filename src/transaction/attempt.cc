@@ -1,7 +1,7 @@
 #include "transaction/attempt.h"
 
+#include "cluster/restore_history.h"
 #include "common/check.h"
-#include "common/restore_history.h"
 #include "transaction/transaction_plan.h"
 
 namespace twinstore {

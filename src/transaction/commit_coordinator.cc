@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/stored_outcome.h"
 #include "common/check.h"
-#include "common/stored_outcome.h"
 #include "transaction/transaction_plan.h"
 
 namespace twinstore {

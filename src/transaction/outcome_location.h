@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/cluster_map.h"
-#include "common/stored_outcome.h"
+#include "cluster/stored_outcome.h"
 
 namespace twinstore {
 

@@ -8,8 +8,8 @@
 #include "transaction/durability_tracker.h"
 #include "transaction/hybrid_clock.h"
 #include "transaction/lock_table.h"
-#include "transaction/owner_snapshot_set.h"
 #include "transaction/record_view.h"
+#include "transaction/snapshot/owner_snapshot_set.h"
 #include "transaction/volume_state.h"
 
 namespace twinstore {

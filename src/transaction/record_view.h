@@ -6,7 +6,7 @@
 
 #include "replication/cell_buffer.h"
 #include "transaction/record_cell.h"
-#include "transaction/record_snapshot.h"
+#include "transaction/snapshot/record_snapshot.h"
 #include "transaction/write_list.h"
 
 namespace twinstore {

@@ -1,10 +1,10 @@
 #pragma once
 
 #include "transaction/commit_replay.h"
-#include "transaction/format2_settler.h"
 #include "transaction/participant.h"
 #include "transaction/read_server.h"
-#include "transaction/scan_server.h"
+#include "transaction/snapshot/scan_server.h"
+#include "upgrade/transaction/format2_settler.h"
 
 namespace twinstore {
 

@@ -2,8 +2,8 @@
 
 #include "replication/state_machine.h"
 #include "transaction/applied_records.h"
-#include "transaction/format2_attempts.h"
-#include "transaction/snapshot_set.h"
+#include "transaction/snapshot/snapshot_set.h"
+#include "upgrade/transaction/format2_attempts.h"
 
 namespace twinstore {
 

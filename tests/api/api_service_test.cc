@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 #include <google/protobuf/unknown_field_set.h>
 
+#include "cluster/restore_identity.h"
 #include "common/keys.h"
-#include "common/restore_identity.h"
 #include "common/token.h"
 #include "node/request_validation.h"
 #include "tests/api/manual_runtime.h"

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "backup/base_writer.h"
-#include "node/change_position.h"
+#include "feed/change_position.h"
 
 namespace twinstore {
 namespace {

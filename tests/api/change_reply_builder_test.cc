@@ -1,4 +1,4 @@
-#include "node/change_reply_builder.h"
+#include "feed/change_reply_builder.h"
 
 #include <gtest/gtest.h>
 

@@ -10,10 +10,10 @@
 #include <map>
 #include <set>
 
+#include "cluster/outcome_restorer.h"
 #include "cluster/timestamp_samples.h"
 #include "common/connect_protocol.h"
 #include "common/keys.h"
-#include "common/outcome_restorer.h"
 #include "controller/restore_changes.h"
 #include "node/outcome_writer.h"
 #include "node/request_validation.h"

@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "common/keys.h"
-#include "node/change_position.h"
-#include "transaction/scan_request.h"
+#include "feed/change_position.h"
+#include "scan/scan_request.h"
 #include "twinstore/wire/change.pb.h"
 
 namespace twinstore {

@@ -1,4 +1,4 @@
-#include "client/record_file.h"
+#include "import/record_file.h"
 
 #include <gmock/gmock.h>
 #include <unistd.h>

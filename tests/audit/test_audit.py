@@ -12,6 +12,7 @@ from audit_history import (
     ALREADY_EXISTS,
     NO_REPLY,
     OK,
+    OTHER_OUTCOME_KEY,
     RESTORE,
     Call,
     Json,
@@ -24,6 +25,7 @@ from audit_hot_keys import MIXED_SUFFIX, list_linked_keys
 from audit_load import BANK_PREFIX, LEDGER_KEY, make_put
 from audit_records import list_complete_scans
 from audit_service import STATUS_GRACE_S, check_durability, hash_key
+from audit_shared_ids import check_shared_ids
 from audit_status import list_status_calls
 from run import parse_options, run_scenario
 
@@ -349,6 +351,29 @@ class AuditTest(unittest.TestCase):
         request = {"transactionId": "unused", "mutations": [make_put("north/audit/unused", "unused")]}
         self.append_call("Commit", request, {}, ALREADY_EXISTS)
         self.assert_violated("exactly-once")
+
+    def append_rival_and_refusal(self, rival_result: str, rival_key: str) -> None:
+        """Appends two requests that share the name `north/`. The second is refused for another outcome key."""
+        for text, outcome_key in (("rival", rival_key), ("refused", "north/audit/office1")):
+            request = {
+                "transactionId": "shared-refused",
+                "outcomeKey": outcome_key,
+                "usesKeyspaceNames": True,
+                "mutations": [make_put(f"north/audit/{text}", text)],
+            }
+            self.append_call("Commit", request, {}, rival_result if text == "rival" else OTHER_OUTCOME_KEY)
+
+    def assert_refusal_is_reported(self) -> None:
+        violations = [text for _, text in check_shared_ids(group_transactions(self.history))]
+        self.assertEqual(1, sum(f"got {OTHER_OUTCOME_KEY}, but no other request" in text for text in violations))
+
+    def test_refused_request_is_no_rival(self) -> None:
+        self.append_rival_and_refusal("resource_exhausted", "north/audit/office2")
+        self.assert_refusal_is_reported()
+
+    def test_other_outcome_key_needs_another_key(self) -> None:
+        self.append_rival_and_refusal(NO_REPLY, "north/audit/office1")
+        self.assert_refusal_is_reported()
 
     def test_refusal_without_header(self) -> None:
         self.append_call("Get", {}, {}, "unavailable_without_header")

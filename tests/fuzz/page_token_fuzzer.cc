@@ -3,7 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include "common/check.h"
-#include "transaction/scan_request.h"
+#include "scan/scan_request.h"
 
 namespace twinstore {
 namespace {

@@ -1,4 +1,4 @@
-#include "client/alert_policy.h"
+#include "cluster/alert_policy.h"
 
 #include <gtest/gtest.h>
 

@@ -9,9 +9,9 @@
 #include <mutex>
 #include <thread>
 
+#include "backup/restore_session.h"
 #include "backup/snapshot_backup.h"
-#include "client/importer.h"
-#include "client/restore_session.h"
+#include "import/importer.h"
 #include "net/http_server.h"
 #include "tests/net/cluster_fixture.h"
 

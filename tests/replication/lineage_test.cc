@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "replication/lineage_reconstruction.h"
+#include "upgrade/replication/lineage_reconstruction.h"
 
 namespace twinstore {
 namespace {

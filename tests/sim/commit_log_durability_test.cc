@@ -1,5 +1,5 @@
 // Where acknowledged records are kept while a site is away, and how commit logs are repaired.
-#include "common/restore_history.h"
+#include "cluster/restore_history.h"
 #include "tests/sim/commit_log_test.h"
 #include "tests/sim/restore_requests.h"
 

@@ -1,9 +1,9 @@
 // One cell of the owner's copy in the north is altered, so a scrub outvotes that copy.
 #include "cluster/outvoted_copy.h"
 
+#include "scan/replica_scrubber.h"
 #include "sim/fault_injector.h"
 #include "tests/sim/scenario_test.h"
-#include "transaction/replica_scrubber.h"
 
 namespace twinstore::sim {
 namespace {

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/sim/scenario_test.h"
-#include "transaction/snapshot_set.h"
+#include "transaction/snapshot/snapshot_set.h"
 
 namespace twinstore::sim {
 namespace {

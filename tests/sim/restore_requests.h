@@ -2,7 +2,7 @@
 
 // The requests of a restore of one key in the keyspace north.
 
-#include "common/stored_outcome.h"
+#include "cluster/stored_outcome.h"
 #include "node/node.h"
 #include "twinstore/v1/restore.pb.h"
 

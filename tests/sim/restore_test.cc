@@ -1,5 +1,5 @@
 // Restores, as nodes with outdated maps see them.
-#include "common/outcome_restorer.h"
+#include "cluster/outcome_restorer.h"
 #include "node/node.h"
 #include "tests/sim/restore_requests.h"
 #include "tests/sim/scenario_test.h"

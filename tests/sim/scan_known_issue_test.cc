@@ -1,6 +1,6 @@
 // Expected failures of scans. Each test asserts that a known issue shows, and is then reported as skipped.
+#include "scan/replica_scrubber.h"
 #include "tests/sim/scenario_test.h"
-#include "transaction/replica_scrubber.h"
 
 namespace twinstore::sim {
 namespace {

@@ -1,6 +1,6 @@
 // Scans that outlast every copy that has pinned their snapshot.
 #include "tests/sim/scenario_test.h"
-#include "transaction/scratch_cells.h"
+#include "transaction/snapshot/scratch_cells.h"
 
 namespace twinstore::sim {
 namespace {

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "cluster/outcome_restorer.h"
+#include "import/importer.h"
+
+namespace twinstore {
+
+// Returns the identity of the cluster of `client`, and completes that of the source of `restore`.
+Result<ClusterIdentity> identify_clusters(BlockingClient& client, CallOptions options, v1::Restore& restore);
+
+// Tells the cluster about one run of a restore, so that it answers resends truthfully and keeps an audit
+// event.
+class RestoreSession {
+ public:
+  // Passes outcomes to its argument in key order.
+  using OutcomeSource = std::function<Result<>(const std::function<Result<>(v1::Record&)>&)>;
+
+  // `restore` needs no id, begin_version and end_version.
+  RestoreSession(BlockingClient& client, CallOptions options, v1::Restore restore)
+      : client_(client), options_(options), restore_(std::move(restore)) {}
+
+  // From its return until finish_restore(), only this restore writes its range. `has_outcomes` is false for a
+  // backup format without outcomes.
+  Result<> begin_restore(bool has_outcomes);
+  // See OutcomeRestorer.
+  void record_difference(std::string_view key, bool is_kept) { restorer_->record_difference(key, is_kept); }
+  // Call it in each phase for each keyspace in the range.
+  Result<> restore_outcomes(RestorePhase phase, const std::string& keyspace,
+                            const OutcomeSource& read_outcomes);
+  // Between the last record and RestorePhase::kCopy.
+  Result<> finish_records(const ImportCounts& counts);
+  Result<> finish_restore(const ImportCounts& counts);
+
+  // Starts the id of each transaction that writes the restore's records.
+  [[nodiscard]] std::string get_id_prefix() const { return make_restore_id_prefix(restore_.id()); }
+
+ private:
+  // Opens a snapshot of the range, and releases it. The response has its version and partition
+  // token.
+  Result<v1::ScanResponse> probe_snapshot();
+  Result<> announce_restore();
+  // Returns once every running node, and every owner in the range's keyspaces, knows the change.
+  Result<> change_map(std::string_view method, const google::protobuf::Message& request);
+
+  BlockingClient& client_;
+  CallOptions options_;
+  v1::Restore restore_;
+  std::unique_ptr<OutcomeRestorer> restorer_;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,54 @@
+#include "backup/stored_record_reader.h"
+
+namespace twinstore {
+
+v1::ScanRequest make_range_scan(const v1::Restore& restore) {
+  v1::ScanRequest request;
+  request.set_prefix(restore.prefix());
+  request.set_start_key(restore.start_key());
+  request.set_end_key(restore.end_key());
+  return request;
+}
+
+v1::ScanRequest make_outcome_scan(const std::string& keyspace) {
+  v1::ScanRequest request;
+  request.set_outcome_keyspace(keyspace);
+  return request;
+}
+
+Result<const v1::Record*> StoredRecordReader::peek_record() {
+  while (index_ >= page_.records_size() && !is_last_page_) {
+    if (Result<> fetched = fetch_page(); !fetched) return tl::unexpected(fetched.error());
+  }
+  return index_ < page_.records_size() ? &page_.records(index_) : nullptr;
+}
+
+Result<v1::ScanResponse> StoredRecordReader::scan_page() {
+  // A report may get another report's earlier snapshot, unless it asks for partitions.
+  if (request_.page_token().empty() && options_.priority == WorkClass::kReport) {
+    v1::ScanRequest partitioned = request_;
+    partitioned.set_partition_count(1);
+    Result<v1::ScanResponse> snapshot = client_.scan_bulk_page(partitioned, options_, [] {});
+    if (!snapshot || snapshot->partition_tokens().empty()) return snapshot;
+    request_.set_page_token(snapshot->partition_tokens(0));
+  }
+  return client_.scan_bulk_page(request_, options_, [] {});
+}
+
+Result<> StoredRecordReader::fetch_page() {
+  if (!page_.records().empty()) last_key_ = page_.records().rbegin()->key();
+  Result<v1::ScanResponse> page = scan_page();
+  if (!page && page.error().code == ErrorCode::kAborted) {
+    request_.clear_page_token();
+    if (!last_key_.empty()) request_.set_start_key(last_key_);
+    page = scan_page();
+  }
+  if (!page) return tl::unexpected(page.error());
+  page_ = std::move(*page);
+  index_ = !page_.records().empty() && page_.records(0).key() == last_key_ ? 1 : 0;
+  is_last_page_ = page_.next_page_token().empty();
+  request_.set_page_token(page_.next_page_token());
+  return {};
+}
+
+}  // namespace twinstore

@@ -1,0 +1,117 @@
+#include "cluster/restore_history.h"
+
+#include <algorithm>
+
+#include "common/keys.h"
+#include "common/text.h"
+
+namespace twinstore {
+namespace {
+
+bool is_own_restore(const v1::Restore& restore) { return restore.cluster_id().empty(); }
+
+bool is_running(const v1::Restore& restore) {
+  return restore.updates_outcomes() && restore.end_version() == 0;
+}
+
+// Whether a restore of some of `keys` has begun after `earlier`, which is in `restores`. The map summarizes
+// no such restore while `earlier` is running.
+bool has_later_restore(const RestoreList& restores, const v1::Restore& earlier, const KeyRange& keys) {
+  for (auto later = restores.rbegin(); &*later != &earlier; ++later) {
+    if (!KeyRange::from_bounds(*later).intersect(keys).is_empty()) return true;
+  }
+  return false;
+}
+
+Result<> check_sender(const RestoreList& restores, const v1::Restore& sender, std::string_view key) {
+  const KeyRange keys = key < kFirstRecordKey ? KeyRange::from_bounds(sender) : KeyRange::from_key(key);
+  if (!is_running(sender))
+    return make_error(ErrorCode::kFailedPrecondition, "restore {} has ended", sender.id());
+  if (!has_later_restore(restores, sender, keys)) return {};
+  return make_error(ErrorCode::kFailedPrecondition, "a later restore of {} has replaced this one",
+                    key < kFirstRecordKey ? "some of its keys" : quote_text(key));
+}
+
+}  // namespace
+
+ClusterIdentity get_cluster_identity(const wire::ClusterSettings& settings) {
+  return {settings.cluster_id(), settings.creation_micros()};
+}
+
+v1::ListRestoresResponse list_restores(const wire::ClusterSettings& settings) {
+  v1::ListRestoresResponse response;
+  *response.mutable_restores() = settings.restores();
+  response.set_creation_micros(settings.creation_micros());
+  for (const wire::KeyspaceInfo& keyspace : settings.keyspaces()) {
+    v1::ListRestoresResponse::Keyspace& entry = *response.add_keyspaces();
+    entry.set_name(keyspace.name());
+    entry.set_volume_count(keyspace.volume_count());
+  }
+  return response;
+}
+
+std::vector<RestoreEntry> decode_restores(const RestoreList& restores, const ClusterIdentity& cluster) {
+  std::vector<RestoreEntry> entries;
+  for (const v1::Restore& restore : restores) {
+    if (is_own_restore(restore))
+      entries.push_back(
+          {restore, cluster, get_source_cluster(restore, cluster), KeyRange::from_bounds(restore)});
+  }
+  return entries;
+}
+
+std::vector<const v1::Restore*> list_blocking_restores(const RestoreList& restores) {
+  std::vector<const v1::Restore*> blocking;
+  for (auto restore = restores.begin(); restore != restores.end(); ++restore) {
+    if (!is_running(*restore)) continue;
+    std::vector<KeyRange> later_ranges;
+    for (auto later = restore + 1; later != restores.end(); ++later)
+      later_ranges.push_back(KeyRange::from_bounds(*later));
+    std::ranges::sort(later_ranges, {}, &KeyRange::start);
+    KeyRange uncovered = KeyRange::from_bounds(*restore);
+    for (const KeyRange& range : later_ranges) {
+      if (range.contains(uncovered.start)) uncovered.start = range.end;
+    }
+    if (!uncovered.is_empty()) blocking.push_back(&*restore);
+  }
+  return blocking;
+}
+
+bool may_restore_forbid_write(const RestoreList& restores, std::string_view transaction_id) {
+  return transaction_id.starts_with(kRestoreIdPrefix) || std::ranges::any_of(restores, is_running);
+}
+
+Result<> check_restore_allows_write(const RestoreList& restores, std::string_view transaction_id,
+                                    std::string_view key) {
+  for (const v1::Restore& restore : restores) {
+    if (is_own_restore(restore) && restore.updates_outcomes() &&
+        is_restore_transaction(restore, transaction_id))
+      return check_sender(restores, restore, key);
+  }
+  if (has_generated_restore_id(transaction_id)) return make_dropped_restore_error();
+  if (key < kFirstRecordKey) return {};
+  const auto latest = std::find_if(restores.rbegin(), restores.rend(), [&](const v1::Restore& restore) {
+    return is_own_restore(restore) && KeyRange::from_bounds(restore).contains(key);
+  });
+  if (latest == restores.rend() || !is_running(*latest)) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} is within an unfinished restore; wait for it, or run it again if it was interrupted",
+                    quote_text(key));
+}
+
+tl::unexpected<Error> make_dropped_restore_error() {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "a later restore has replaced this one, or a rollback has discarded it");
+}
+
+Result<> check_outcomes_match_records(const RestoreList& restores, const KeyRange& range,
+                                      Timestamp records_version) {
+  const auto has_later_records = [&](const v1::Restore& restore) {
+    return restore.records_version() > records_version &&
+           !KeyRange::from_bounds(restore).intersect(range).is_empty();
+  };
+  if (std::ranges::none_of(restores, has_later_records)) return {};
+  return make_error(ErrorCode::kAborted, "a restore wrote its last records while the snapshots were opened");
+}
+
+}  // namespace twinstore

@@ -1,0 +1,54 @@
+#pragma once
+
+// The restores in the cluster map, and the writes that they forbid.
+
+#include <vector>
+
+#include "cluster/restore_identity.h"
+#include "common/ids.h"
+#include "common/key_range.h"
+#include "common/result.h"
+#include "twinstore/wire/cluster.pb.h"
+
+namespace twinstore {
+
+// Of two restores that overlap, the earlier comes first.
+using RestoreList = google::protobuf::RepeatedPtrField<v1::Restore>;
+
+ClusterIdentity get_cluster_identity(const wire::ClusterSettings& settings);
+v1::ListRestoresResponse list_restores(const wire::ClusterSettings& settings);
+
+struct RestoreEntry {
+  v1::Restore restore;
+  ClusterIdentity cluster;
+  ClusterIdentity source;
+  KeyRange range;
+
+  // Whether this restore is finished and covers the keys of `earlier`, which then counts as ended too.
+  [[nodiscard]] bool ends_restore(const RestoreEntry& earlier) const {
+    return restore.end_version() != 0 && range.intersect(earlier.range) == earlier.range;
+  }
+};
+
+// The restores that ran in `cluster`, which lists `restores`.
+std::vector<RestoreEntry> decode_restores(const RestoreList& restores, const ClusterIdentity& cluster);
+
+// The unfinished restores that are the latest of some key.
+std::vector<const v1::Restore*> list_blocking_restores(const RestoreList& restores);
+
+// False only if check_restore_allows_write() succeeds for every key.
+bool may_restore_forbid_write(const RestoreList& restores, std::string_view transaction_id);
+// While a key's latest restore is unfinished, only that restore writes the key, and a restore writes nothing
+// else. It writes outcome cells while no later restore overlaps it. Fails with kFailedPrecondition.
+Result<> check_restore_allows_write(const RestoreList& restores, std::string_view transaction_id,
+                                    std::string_view key);
+// For a request of a restore that has begun, and that the map no longer lists.
+tl::unexpected<Error> make_dropped_restore_error();
+
+// A backup reads the outcomes from later snapshots than the records of `range`, which have `records_version`,
+// and then lists `restores`. Fails with kAborted if one of those may have changed outcomes to match later
+// records.
+Result<> check_outcomes_match_records(const RestoreList& restores, const KeyRange& range,
+                                      Timestamp records_version);
+
+}  // namespace twinstore

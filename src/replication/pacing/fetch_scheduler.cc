@@ -1,0 +1,168 @@
+#include "replication/pacing/fetch_scheduler.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace twinstore {
+namespace {
+
+// Below the fraction of a disk at which its volumes refuse writes.
+constexpr double kMaxSnapshotFraction = 0.93;
+// Replaced copies return their space with a delay, so a shorter wait is not reported.
+constexpr Duration kSpaceWaitReportDelay = 15s;
+// Above this fraction, the waiting copies' unapplied entries may fill the disk within that delay.
+constexpr double kMaxSpaceWaitFraction = 0.94;
+// A copy that has not asked for this long has left its disk.
+constexpr Duration kSpaceWaitExpiry = 2s;
+
+// 0 until `progress` has a sample that can predict `queued_bytes`. A few small replies measure the round
+// trip, not the throughput.
+double estimate_rate(const RateMeter& progress, ResyncPath path, uint64_t queued_bytes, Time now) {
+  constexpr uint64_t kSufficientSampleBytes = 256 << 10;
+  constexpr uint64_t kMaxExtrapolationFactor = 16;
+  // The rate on the link also predicts the queues of other nodes, which may be far longer.
+  const uint64_t required_bytes =
+      path == ResyncPath::kLink ? kSufficientSampleBytes
+                                : std::min(kSufficientSampleBytes, queued_bytes / kMaxExtrapolationFactor);
+  return progress.get_sampled_bytes() >= required_bytes ? progress.get_rate(now) : 0;
+}
+
+}  // namespace
+
+class FetchScheduler::Permit final : public ResyncPermit {
+ public:
+  Permit(FetchScheduler& scheduler, const ResyncDemand& demand)
+      : scheduler_(scheduler),
+        path_(scheduler.paths_[static_cast<size_t>(demand.path)]),
+        demand_(path_.active.insert(path_.active.end(), demand)),
+        start_time_(scheduler.runtime_.now()) {
+    if (path_.active.size() == 1) path_.progress.start_transfer(start_time_);
+  }
+  ~Permit() override {
+    path_.active.erase(demand_);
+    scheduler_.schedule_grants();
+  }
+
+  void record_progress(size_t reply_bytes, int64_t progress_bytes) override {
+    scheduler_.fetched_bytes_ += reply_bytes;
+    path_.progress.add_bytes(progress_bytes, start_time_, scheduler_.runtime_.now());
+  }
+
+  bool check_space(uint64_t used_bytes, uint64_t capacity_bytes) override {
+    return scheduler_.check_space(*demand_, used_bytes, capacity_bytes);
+  }
+
+ private:
+  FetchScheduler& scheduler_;
+  Path& path_;
+  const std::list<ResyncDemand>::iterator demand_;
+  const Time start_time_;
+};
+
+FetchScheduler::Rank FetchScheduler::get_rank(const ResyncDemand& demand) {
+  return {demand.missing_entry_count != 0,
+          demand.full_copy_count,
+          demand.full_site_count,
+          demand.missing_entry_count.value_or(std::numeric_limits<LogIndex>::max()),
+          !demand.awaits_failback,
+          demand.volume};
+}
+
+void FetchScheduler::request_permit(const ResyncDemand& demand, ResyncPacer::Grant grant) {
+  waiting_.emplace(get_rank(demand), std::pair(demand, std::move(grant)));
+  schedule_grants();
+}
+
+void FetchScheduler::set_yielding(bool is_yielding) {
+  if (std::exchange(is_yielding_, is_yielding) != is_yielding) schedule_grants();
+}
+
+void FetchScheduler::schedule_grants() {
+  if (waiting_.empty() || std::exchange(are_grants_scheduled_, true)) return;
+  runtime_.post(lifetime_.bind([this] { grant_permits(); }));
+}
+
+bool FetchScheduler::has_free_slot(const ResyncDemand& demand) const {
+  const bool must_yield = is_yielding_ && demand.full_copy_count > 1 && demand.missing_entry_count != 0;
+  int node_count = 0;
+  int disk_count = 0;
+  for (const ResyncDemand& other : paths_[static_cast<size_t>(demand.path)].active) {
+    if (must_yield && other.full_copy_count > 1) return false;
+    // A source may keep the fetches of safer volumes waiting for long.
+    if (other.full_copy_count > demand.full_copy_count) continue;
+    ++node_count;
+    if (other.target == demand.target) ++disk_count;
+  }
+  return node_count < kMaxNodeFetchCount && disk_count < kMaxDiskFetchCount;
+}
+
+// A chunk is fetched only if its whole snapshot still fits, so concurrent snapshots cannot block each other.
+bool FetchScheduler::check_space(const ResyncDemand& demand, uint64_t used_bytes, uint64_t capacity_bytes) {
+  if (demand.missing_entry_count || is_commit_log(demand.volume)) return true;
+  if (static_cast<double>(used_bytes + demand.remaining_bytes) <=
+      kMaxSnapshotFraction * static_cast<double>(capacity_bytes)) {
+    space_waits_.erase(demand.target);
+    return true;
+  }
+  const Time now = runtime_.now();
+  SpaceWait& wait = space_waits_[demand.target];
+  if (wait.volume == 0 || now - wait.check_time > kSpaceWaitExpiry) wait = {demand.volume, now, now};
+  if (wait.volume != demand.volume) return false;
+  wait.check_time = now;
+  // Beside a last full copy, the logs of other copies may still complete this one.
+  if (demand.full_copy_count > 1 &&
+      static_cast<double>(used_bytes) > kMaxSpaceWaitFraction * static_cast<double>(capacity_bytes))
+    wait.start_time = now - kSpaceWaitReportDelay;
+  return false;
+}
+
+void FetchScheduler::grant_permits() {
+  are_grants_scheduled_ = false;
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    const auto entry = next++;
+    if (!has_free_slot(entry->second.first)) continue;
+    const auto [demand, grant] = std::move(waiting_.extract(entry).mapped());
+    grant(std::make_unique<Permit>(*this, demand));
+  }
+}
+
+wire::RepairReport FetchScheduler::make_report() const {
+  std::vector<ResyncDemand> demands;
+  for (const Path& path : paths_) demands.insert(demands.end(), path.active.begin(), path.active.end());
+  for (const auto& [rank, entry] : waiting_) demands.push_back(entry.first);
+  std::ranges::sort(demands, {}, get_rank);
+  wire::RepairReport report;
+  std::array<uint64_t, kResyncPathCount> total_bytes{};
+  for (const ResyncDemand& demand : demands)
+    total_bytes[static_cast<size_t>(demand.path)] += demand.remaining_bytes;
+  std::array<uint64_t, kResyncPathCount> queued_bytes{};
+  uint32_t link_position = 0;
+  for (const ResyncDemand& demand : demands) {
+    wire::RepairReport::Copy& copy = *report.add_copies();
+    copy.set_volume(demand.volume);
+    copy.set_disk(demand.target);
+    copy.set_remaining_bytes(demand.remaining_bytes);
+    const auto index = static_cast<size_t>(demand.path);
+    const double rate =
+        estimate_rate(paths_[index].progress, demand.path, total_bytes[index], runtime_.now());
+    queued_bytes[index] += demand.remaining_bytes;
+    if (demand.path == ResyncPath::kLink) {
+      copy.set_link_priority(link_position++);
+      report.set_link_bytes_per_second(static_cast<uint64_t>(rate));
+    } else if (rate > 0) {
+      copy.set_remaining_seconds(1 + static_cast<uint64_t>(static_cast<double>(queued_bytes[index]) / rate));
+    }
+  }
+  for (const auto& [disk, wait] : space_waits_) {
+    if (wait.check_time - wait.start_time < kSpaceWaitReportDelay ||
+        runtime_.now() - wait.check_time > kSpaceWaitExpiry) {
+      continue;
+    }
+    wire::RepairReport::Copy& copy = *report.add_out_of_space_copies();
+    copy.set_volume(wait.volume);
+    copy.set_disk(disk);
+  }
+  return report;
+}
+
+}  // namespace twinstore

@@ -1,0 +1,170 @@
+#include "replication/pacing/repair_pacer.h"
+
+#include <algorithm>
+
+namespace twinstore {
+namespace {
+
+// In bytes per second. The link's rates are those of a whole site.
+constexpr double kInitialLinkRate = 1e6;
+constexpr double kMinLinkRate = kInitialLinkRate / 8;
+// Of one node. It passes on a node's share of a 10 Gb/s link, and takes half of a 1 Gb/s port.
+constexpr double kMinSiteRate = 64e6;
+// The link's is far below the failure detector's timeout. Inside a site the minimum rate already rules out
+// starvation, and much of the variation comes from the repair's own use of the CPUs.
+constexpr Duration kMaxLinkThreshold = 50ms;
+constexpr Duration kMaxSiteThreshold = 3ms;
+constexpr double kUnpacedRate = 1e12;
+// The link's window covers its round trip and this much, for threads that wake late.
+constexpr Duration kWindowSlack = 40ms;
+// The link is full if it delays every fragment of an interval by this much. That holds for kLinkFullPeriod.
+constexpr Duration kFullLinkDelay = kWindowSlack / 2;
+constexpr Duration kLinkFullPeriod = 500ms;
+// Counters are slow if their mean latency exceeds two round trips of the link by this much.
+constexpr Duration kSlowCounterLatency = 100ms;
+// A peer's figures count for this many heartbeat intervals.
+constexpr int kRecentIntervalCount = 10;
+
+bool has_last_copy_repair(const ClusterMap& map) {
+  return std::ranges::any_of(map.get_volumes(), [&](const auto& entry) {
+    int source_count = 0;
+    bool has_target = false;
+    for (const wire::Member& member : entry.second.config().members()) {
+      if (map.get_disk(member.disk()).state() != wire::DISK_STATE_UP) continue;
+      source_count += member.is_in_sync() ? 1 : 0;
+      has_target |= !member.is_in_sync() && !member.is_log_only();
+    }
+    return source_count == 1 && has_target;
+  });
+}
+
+}  // namespace
+
+RepairPacer::RepairPacer(NodeId node, ControlOptions options, Duration heartbeat_interval, Runtime& runtime,
+                         BulkServices bulk, const ClusterMap& map)
+    : node_(node),
+      options_(options),
+      heartbeat_interval_(heartbeat_interval),
+      runtime_(runtime),
+      map_(map),
+      link_{.sender{bulk.runtime, bulk.transport}},
+      site_{.sender{bulk.runtime, bulk.transport}} {}
+
+void RepairPacer::request_permit(ResyncDemand demand, Grant grant) {
+  scheduler_.request_permit(demand, std::move(grant));
+}
+
+bool RepairPacer::is_recent(Time time) const {
+  return runtime_.now() - time < kRecentIntervalCount * heartbeat_interval_;
+}
+
+Duration RepairPacer::get_source_delay(NodeId source) const {
+  if (source == node_) return 0ns;
+  const auto peer = peers_.find(source);
+  if (peer == peers_.end() || !is_recent(peer->second.heartbeat_time)) return Duration::max();
+  const wire::Heartbeat::Repair& repair = peer->second.repair;
+  return (is_remote(source) ? repair.link_queue_ms() : repair.site_queue_ms()) * 1ms;
+}
+
+void RepairPacer::send_reply(NodeId target, const wire::Fetch& fetch, wire::PeerMessage reply) {
+  if (!map_.get_nodes().contains(target)) return;
+  // Within one level of risk, the short replies that end a repair or give its size pass the chunks.
+  const bool is_chunk = fetch.has_snapshot() && !fetch.snapshot().needs_state();
+  const int priority = fetch.is_urgent() ? 0 : (fetch.is_last_copy() ? 1 : 3) + (is_chunk ? 1 : 0);
+  (is_remote(target) ? link_ : site_)
+      .sender.queue_reply(target, map_.get_node(target).peer_address(), priority,
+                          std::move(*reply.mutable_fetch_reply()));
+}
+
+void RepairPacer::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat,
+                                   std::optional<Duration> round_trip_time) {
+  if (!map_.get_nodes().contains(sender) || !map_.get_nodes().contains(node_)) return;
+  Peer& peer = peers_[sender];
+  peer.repair = heartbeat.repair();
+  peer.heartbeat_time = runtime_.now();
+  if (!round_trip_time) return;
+  // An echo that waited longer than an interval shows that the next heartbeat is late.
+  const Duration sample =
+      *round_trip_time + std::max<Duration>(0ns, heartbeat.echo_delay_us() * 1us - heartbeat_interval_);
+  std::optional<Duration>& shortest = (is_remote(sender) ? link_ : site_).round_trip_time;
+  shortest = std::min(sample, shortest.value_or(sample));
+}
+
+void RepairPacer::fill_heartbeat(wire::Heartbeat& heartbeat) const {
+  const auto get_queue_ms = [](const Path& path) {
+    const double seconds = static_cast<double>(path.sender.get_queued_bytes()) / path.rate.get_rate();
+    return static_cast<uint32_t>(std::min(seconds * 1000, double{UINT32_MAX}));
+  };
+  if (link_.is_active) {
+    heartbeat.mutable_repair()->set_link_bytes_per_second(static_cast<uint64_t>(link_.rate.get_rate()));
+    heartbeat.mutable_repair()->set_link_queue_ms(get_queue_ms(link_));
+  }
+  if (site_.is_active) heartbeat.mutable_repair()->set_site_queue_ms(get_queue_ms(site_));
+}
+
+bool RepairPacer::update_link_yielding(const LiveTraffic& live) {
+  const Time now = runtime_.now();
+  if (link_.round_trip_time) link_round_trip_time_.add_sample(*link_.round_trip_time, now);
+  const Duration round_trip_time = link_round_trip_time_.get_minimum();
+  const std::optional<Duration> ack_delay = link_.sender.take_ack_delay();
+  if (round_trip_time == Duration::max()) return false;
+  link_.is_window_full = ack_delay && *ack_delay - kWindowSlack > link_.rate.get_min_round_trip_time();
+  if (live.has_link_backlog || (ack_delay && *ack_delay > round_trip_time + kFullLinkDelay))
+    link_full_until_ = now + kLinkFullPeriod;
+  return now < link_full_until_ &&
+         (live.is_shed || live.mean_counter_latency > kSlowCounterLatency + 2 * round_trip_time);
+}
+
+void RepairPacer::adjust(const LiveTraffic& live) {
+  if (std::exchange(checked_revision_, map_.get_revision()) != map_.get_revision())
+    has_last_copy_repair_ = has_last_copy_repair(map_);
+  const bool is_paced = options_.resync_pacing != ResyncPacing::kOff;
+  scheduler_.set_yielding(is_paced && (live.is_shed || has_last_copy_repair_));
+
+  std::erase_if(peers_, [&](const auto& entry) { return !map_.get_nodes().contains(entry.first); });
+  double rate_sum = link_.rate.get_rate();
+  int sender_count = 1;
+  for (const auto& [id, peer] : peers_) {
+    if (!is_recent(peer.heartbeat_time) || peer.repair.link_bytes_per_second() == 0 || is_remote(id))
+      continue;
+    rate_sum += static_cast<double>(peer.repair.link_bytes_per_second());
+    ++sender_count;
+  }
+  const double site_node_count = std::max(1.0, static_cast<double>(map_.get_nodes().size()) / 2);
+  adjust_path(link_, {.initial_rate = kInitialLinkRate / site_node_count,
+                      .min_rate = kMinLinkRate / site_node_count,
+                      .max_threshold = kMaxLinkThreshold,
+                      .mean_rate = rate_sum / sender_count,
+                      .must_yield = update_link_yielding(live)});
+  adjust_path(site_, {.initial_rate = kMinSiteRate,
+                      .min_rate = kMinSiteRate,
+                      .max_threshold = kMaxSiteThreshold,
+                      .mean_rate = site_.rate.get_rate()});
+
+  link_.sender.set_rate(options_.resync_pacing == ResyncPacing::kDelay ? link_.rate.get_rate()
+                        : is_paced ? static_cast<double>(options_.resync_bytes_per_second)
+                                   : kUnpacedRate);
+  link_.sender.set_window(link_.rate.get_min_round_trip_time() + kWindowSlack);
+  site_.sender.set_rate(is_paced ? site_.rate.get_rate() : kUnpacedRate);
+}
+
+void RepairPacer::adjust_path(Path& path, SendRate::Sample sample) {
+  const uint64_t total_bytes = path.sender.get_sent_bytes();
+  const uint64_t sent_bytes = total_bytes - std::exchange(path.previous_sent_bytes, total_bytes);
+  const double allowed_bytes = path.rate.get_rate() * (heartbeat_interval_ / 1.0s);
+  path.is_active = sent_bytes > 0 || path.sender.get_queued_bytes() > 0;
+  // Silence is a round trip that is still growing.
+  const bool has_sample = path.round_trip_time.has_value();
+  path.previous_round_trip_time = std::exchange(path.round_trip_time, std::nullopt)
+                                      .value_or(path.previous_round_trip_time + heartbeat_interval_);
+  sample.interval = heartbeat_interval_;
+  sample.round_trip_time = path.previous_round_trip_time;
+  sample.is_active = path.is_active;
+  sample.sent_bytes = sent_bytes;
+  sample.is_limited =
+      has_sample && !path.is_window_full && path.sender.get_queued_bytes() > 0 &&
+      2 * static_cast<double>(sent_bytes + FragmentSender::kMinFragmentBytes) >= allowed_bytes;
+  path.rate.add_sample(sample);
+}
+
+}  // namespace twinstore

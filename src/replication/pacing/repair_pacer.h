@@ -1,0 +1,89 @@
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "cluster/cluster_map.h"
+#include "common/control_options.h"
+#include "common/rolling_minimum.h"
+#include "replication/pacing/fetch_scheduler.h"
+#include "replication/pacing/fragment_sender.h"
+#include "replication/pacing/live_traffic.h"
+#include "replication/pacing/send_rate.h"
+
+namespace twinstore {
+
+// Paces a node's resynchronization. As a target it schedules the fetches. As a source it sends the replies
+// from the bulk thread, at one rate across the link and another inside the site.
+class RepairPacer final : public ResyncPacer {
+ public:
+  // The thread of `bulk` stops before the pacer is destroyed.
+  RepairPacer(NodeId node, ControlOptions options, Duration heartbeat_interval, Runtime& runtime,
+              BulkServices bulk, const ClusterMap& map);
+  void set_options(ControlOptions options, Duration heartbeat_interval) {
+    options_ = options;
+    heartbeat_interval_ = heartbeat_interval;
+  }
+
+  void request_permit(ResyncDemand demand, Grant grant) override;
+  [[nodiscard]] Duration get_source_delay(NodeId source) const override;
+  void send_reply(NodeId target, const wire::Fetch& fetch, wire::PeerMessage reply) override;
+
+  // `round_trip_time` is empty unless `heartbeat` echoes one of this process.
+  void handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat,
+                        std::optional<Duration> round_trip_time);
+  void fill_heartbeat(wire::Heartbeat& heartbeat) const;
+  // Call once per heartbeat interval.
+  void adjust(const LiveTraffic& live);
+
+  [[nodiscard]] const FetchScheduler& get_scheduler() const { return scheduler_; }
+  [[nodiscard]] FragmentSender& get_link_sender() { return link_.sender; }
+  [[nodiscard]] const FragmentSender& get_link_sender() const { return link_.sender; }
+  // Whether fetches are held back, or replies wait for this node's rate inside its site.
+  [[nodiscard]] bool is_limited_by_load() const {
+    return scheduler_.is_holding_back() || site_.sender.get_queued_bytes() > 0;
+  }
+
+ private:
+  struct Path {
+    FragmentSender sender;
+    SendRate rate;
+    // The shortest of the current interval, and the sample of the previous one.
+    std::optional<Duration> round_trip_time;
+    Duration previous_round_trip_time{};
+    uint64_t previous_sent_bytes = 0;
+    bool is_active = false;
+    // The window, which grows with the rate, held the data back. A higher rate would only lengthen the queue.
+    bool is_window_full = false;
+  };
+
+  struct Peer {
+    wire::Heartbeat::Repair repair;
+    Time heartbeat_time{};
+  };
+
+  [[nodiscard]] bool is_remote(NodeId node) const { return map_.are_in_different_sites(node_, node); }
+  [[nodiscard]] bool is_recent(Time time) const;
+  // Whether the link is full while higher-priority work is slow or refused.
+  bool update_link_yielding(const LiveTraffic& live);
+  // `sample` holds only the rates, the threshold and `must_yield`.
+  void adjust_path(Path& path, SendRate::Sample sample);
+
+  const NodeId node_;
+  ControlOptions options_;
+  Duration heartbeat_interval_;
+  Runtime& runtime_;
+  const ClusterMap& map_;
+  FetchScheduler scheduler_{runtime_};
+  Path link_;
+  Path site_;
+  // Unlike the minimum of `link_.rate`, it does not adopt a queue that lasts for seconds.
+  RollingMinimum link_round_trip_time_;
+  // The link counts as full until this time.
+  Time link_full_until_ = Time::min();
+  std::map<NodeId, Peer> peers_;
+  Revision checked_revision_ = 0;
+  bool has_last_copy_repair_ = false;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,1 @@
+add_twinstore_library(scan twinstore_transaction)

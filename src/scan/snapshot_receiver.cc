@@ -1,0 +1,88 @@
+#include "scan/snapshot_receiver.h"
+
+#include "common/check.h"
+#include "scan/snapshot_sender.h"
+
+namespace twinstore {
+namespace {
+
+constexpr Duration kResendInterval = 300ms;
+// A transfer ends if its holder has made no offer for this long.
+constexpr Duration kOfferTimeout = 5s;
+
+}  // namespace
+
+void SnapshotReceiver::handle_offer(const wire::SnapshotTransfer& transfer) {
+  const wire::SnapshotTransfer::Offer& offer = transfer.offer();
+  const SnapshotId id = transfer.snapshot_id();
+  for (const wire::SnapshotLease& lease : offer.leases()) leases_.merge_lease(lease);
+  if (snapshots_.find_snapshot(id) != nullptr) {
+    wire::PeerMessage message = make_transfer_message(replica_, transfer.source_disk(), id);
+    message.mutable_snapshot_transfer()->set_has_snapshot(
+        node_.map.get_volume(replica_.get_volume()).config().epoch());
+    return node_.send_to_disk(transfer.source_disk(), Lane::kData, std::move(message));
+  }
+  if (transfer_) {
+    if (transfer_->id == id && transfer_->holder == transfer.source_disk())
+      transfer_->offer_time = node_.runtime.now();
+    return;
+  }
+  const LogPosition applied = replica_.get_applied();
+  if (is_disk_full() || !replica_.is_base_usable() ||
+      applied.index < std::max(offer.min_index(), replica_.get_consistent_index()))
+    return;
+  transfer_ = std::make_unique<Transfer>(
+      Transfer{.id = id,
+               .holder = transfer.source_disk(),
+               .scratch_volume = scratch_ids_.allocate_id(),
+               .snapshot = {.records = std::make_unique<RecordSnapshot>(replica_.get_cells(),
+                                                                        kFirstOutcomeKey, kEndRecordKey),
+                            .capture_index = applied.index,
+                            .first_later_index = applied.index + 1,
+                            .pin_timestamp = offer.timestamp(),
+                            .timestamp = offer.timestamp(),
+                            .has_initial_lease = true,
+                            .priority = static_cast<WorkClass>(offer.priority())},
+               .offer_time = node_.runtime.now()});
+  transfer_->request.set_epoch(applied.epoch);
+  transfer_->request.set_index(applied.index);
+  request_next_page(*transfer_);
+}
+
+bool SnapshotReceiver::is_disk_full() const { return node_.map.get_disk(replica_.get_disk().id).is_full(); }
+
+void SnapshotReceiver::request_next_page(Transfer& transfer) const {
+  transfer.request.set_call_id(node_.runtime.generate_random() | 1);
+  send_request(transfer);
+}
+
+void SnapshotReceiver::send_request(Transfer& transfer) const {
+  transfer.resend_time = node_.runtime.now() + kResendInterval;
+  wire::PeerMessage message = make_transfer_message(replica_, transfer.holder, transfer.id);
+  message.set_work_class(static_cast<uint32_t>(WorkClass::kBatch));
+  *message.mutable_snapshot_transfer()->mutable_request() = transfer.request;
+  node_.send_to_disk(transfer.holder, Lane::kData, std::move(message));
+}
+
+void SnapshotReceiver::handle_page(const wire::SnapshotTransfer& transfer) {
+  const wire::SnapshotTransfer::Page& page = transfer.page();
+  if (!transfer_ || page.call_id() != transfer_->request.call_id()) return;
+  transfer_->request.clear_call_id();
+  *transfer_->request.mutable_cursor() = page.next_cursor();
+  transfer_->snapshot.records->store_records(
+      transfer_->scratch_volume, page.records(), [this, is_last_page = !page.has_next_cursor()] {
+        if (!is_last_page) return request_next_page(*transfer_);
+        TWINSTORE_PROBE("snapshot.finish_transfer");
+        snapshots_.add_snapshot(transfer_->id, std::move(transfer_->snapshot));
+        transfer_.reset();
+      });
+}
+
+void SnapshotReceiver::tick() {
+  if (!transfer_) return;
+  const Time now = node_.runtime.now();
+  if (now >= transfer_->offer_time + kOfferTimeout || is_disk_full()) return transfer_.reset();
+  if (transfer_->request.call_id() != 0 && now >= transfer_->resend_time) send_request(*transfer_);
+}
+
+}  // namespace twinstore

@@ -1,0 +1,164 @@
+#include "transaction/snapshot/record_snapshot.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "transaction/record_cell.h"
+
+namespace twinstore {
+namespace {
+
+// Nodes of different versions compare these hashes, so the function must not change.
+uint64_t hash_record(const v1::Record& record) {
+  const std::string cell = encode_record(record.version(), record.value());
+  return XXH3_64bits_withSeed(cell.data(), cell.size(),
+                              XXH3_64bits(record.key().data(), record.key().size()));
+}
+
+// Bounds the values that are read together with their keys.
+constexpr size_t kMaxKeyScanBytes = 1 << 20;
+
+// Both pages start at the same key. The result ends with the one that ends first.
+CellPage override_page(CellPage base, CellPage changes) {
+  std::optional<std::string> last_key;
+  for (const CellPage* page : {&base, &changes}) {
+    if (!page->is_last && (!last_key || page->cells.back().first < *last_key))
+      last_key = page->cells.back().first;
+  }
+  CellPage merged{.is_last = !last_key};
+  // Of two equal keys, the union takes that of its first range.
+  std::set_union(std::move_iterator(changes.cells.begin()), std::move_iterator(changes.cells.end()),
+                 std::move_iterator(base.cells.begin()), std::move_iterator(base.cells.end()),
+                 std::back_inserter(merged.cells),
+                 [](const auto& left, const auto& right) { return left.first < right.first; });
+  while (last_key && merged.cells.back().first > *last_key) merged.cells.pop_back();
+  return merged;
+}
+
+}  // namespace
+
+RecordSnapshot::RecordSnapshot(const CellBuffer& cells, std::string_view start_key, std::string_view end_key)
+    : store_(cells.get_store()), space_(cells.get_space()) {
+  for (const auto& [key, cell] : cells.get_buffered()) {
+    if (start_key <= key && key < end_key) changes_.emplace(key, Change{.cell = std::make_optional(cell)});
+  }
+  store_.create_snapshot(space_, lifetime_.bind([this](std::shared_ptr<const StoreSnapshot> stored) {
+    stored_ = std::move(stored);
+    for (const Task& read : std::exchange(waiting_reads_, {})) read();
+  }));
+}
+
+void RecordSnapshot::write(std::string_view key, CellValue cell) {
+  changes_[std::string(key)] = {.cell = std::make_optional(std::move(cell))};
+}
+
+void RecordSnapshot::apply_mutation(const RecordOperation& mutation, Timestamp commit_timestamp) {
+  if (!mutation.is_add()) return write(mutation.key, make_cell(commit_timestamp, mutation.value));
+  Change& change = changes_[std::string(mutation.key)];
+  change.delta += mutation.delta;
+  change.add_version = std::max(change.add_version, commit_timestamp);
+}
+
+void RecordSnapshot::store_records(VolumeId scratch_volume,
+                                   const google::protobuf::RepeatedPtrField<v1::Record>& records, Task done) {
+  if (records.empty()) return done();
+  v1::Value placeholder;
+  placeholder.set_integer(0);
+  CellMap cells;
+  for (const v1::Record& record : records) {
+    changes_.erase(record.key());
+    cells[record.key()] =
+        encode_record(record.version(), record.version() == 0 ? placeholder : record.value());
+  }
+  if (!stored_changes_) stored_changes_.emplace(store_, scratch_volume);
+  stored_changes_->write(std::move(cells), lifetime_.bind(std::move(done)));
+}
+
+void RecordSnapshot::list_changed_keys(const std::string& start_key, size_t max_count, WorkClass work_class,
+                                       std::function<void(KeyPage)> done) {
+  auto merge_keys = [this, start_key, max_count, done = std::move(done)](CellPage stored) {
+    CellPage buffered;
+    auto change = changes_.lower_bound(start_key);
+    for (; change != changes_.end() && buffered.cells.size() < max_count; ++change)
+      buffered.cells.emplace_back(change->first, "");
+    buffered.is_last = change == changes_.end();
+    CellPage merged = override_page(std::move(stored), std::move(buffered));
+    KeyPage page;
+    if (!merged.is_last) page.next_key = merged.cells.back().first + '\0';
+    for (auto& [key, cell] : merged.cells) page.keys.push_back(std::move(key));
+    done(std::move(page));
+  };
+  if (!stored_changes_) return merge_keys({.is_last = true});
+  store_.scan({stored_changes_->get_space(), start_key, "", kMaxKeyScanBytes, max_count, nullptr,
+               lifetime_.make_token()},
+              work_class, lifetime_.bind(std::move(merge_keys)));
+}
+
+void RecordSnapshot::read(NodeId sender, const wire::ScanRead& read,
+                          std::function<void(wire::ScanReadReply)> done) {
+  active_calls_.emplace(sender, read.call_id());
+  if (!stored_) {
+    waiting_reads_.emplace_back(
+        [this, sender, read, done = std::move(done)] { this->read(sender, read, done); });
+    return;
+  }
+  const auto scan_space = [this, read](CellSpace space, std::shared_ptr<const StoreSnapshot> snapshot,
+                                       std::function<void(CellPage)> handle_page) {
+    store_.scan({space, read.start_key(), read.end_key(), read.max_bytes(), read.max_count(),
+                 std::move(snapshot), lifetime_.make_token()},
+                static_cast<WorkClass>(read.priority()), lifetime_.bind(std::move(handle_page)));
+  };
+  auto finish_read = [this, sender, read, done = std::move(done)](CellPage page) {
+    active_calls_.erase({sender, read.call_id()});
+    done(merge_page(read, std::move(page)));
+  };
+  if (!stored_changes_) return scan_space(space_, stored_, std::move(finish_read));
+  scan_space(stored_changes_->get_space(), nullptr, [this, scan_space, finish_read](CellPage changes) {
+    scan_space(space_, stored_, [finish_read, changes = std::move(changes)](CellPage base) mutable {
+      finish_read(override_page(std::move(base), std::move(changes)));
+    });
+  });
+}
+
+wire::ScanReadReply RecordSnapshot::merge_page(const wire::ScanRead& read, CellPage page) const {
+  wire::ScanReadReply reply;
+  if (read.start_key() >= read.end_key()) return reply;
+  if (!page.is_last) reply.set_next_key(page.cells.back().first + '\0');
+  const auto changes_end = changes_.lower_bound(page.is_last ? read.end_key() : reply.next_key());
+  auto change = changes_.lower_bound(read.start_key());
+  auto stored = page.cells.begin();
+  size_t bytes = 0;
+  while (stored != page.cells.end() || change != changes_end) {
+    const bool is_stored =
+        stored != page.cells.end() && (change == changes_end || stored->first <= change->first);
+    const std::string& key = is_stored ? stored->first : change->first;
+    if (reply.records().size() >= static_cast<int>(read.max_count()) || bytes >= read.max_bytes()) {
+      reply.set_next_key(key);
+      break;
+    }
+    const Change* applied = change != changes_end && change->first == key ? &(change++)->second : nullptr;
+    CellValue cell = is_stored ? CellValue(std::move((stored++)->second)) : std::nullopt;
+    if (applied != nullptr && applied->cell) cell = *applied->cell;
+    v1::Record record = decode_record(std::move(cell));
+    if (applied != nullptr && applied->add_version != 0) {
+      record.mutable_value()->set_integer(static_cast<int64_t>(record.value().integer() + applied->delta));
+      record.set_version(std::max(record.version(), applied->add_version));
+    }
+    if (record.version() == 0) continue;
+    record.set_key(key);
+    const size_t record_bytes = record.ByteSizeLong();
+    bytes += record_bytes;
+    if (read.is_digest()) {
+      reply.set_digest(reply.digest() + hash_record(record));
+      reply.set_digested_bytes(bytes);
+      continue;
+    }
+    reply.add_sizes(record_bytes);
+    if (record_bytes > read.max_bytes()) record.clear_value();
+    *reply.add_records() = std::move(record);
+  }
+  return reply;
+}
+
+}  // namespace twinstore

@@ -1,0 +1,126 @@
+#include "replication/pacing/fetch_scheduler.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/cluster/cluster_fakes.h"
+
+namespace twinstore {
+namespace {
+
+using testing::ElementsAre;
+
+class FetchSchedulerTest : public testing::Test {
+ protected:
+  void request_permit(const ResyncDemand& demand) {
+    scheduler.request_permit(demand, [this, volume = demand.volume](std::unique_ptr<ResyncPermit> permit) {
+      granted_volumes.push_back(volume);
+      permits[volume] = std::move(permit);
+    });
+  }
+
+  // Requests the chunks of volumes `first` to `last`, each on the disk of the same number unless `disk` is
+  // set.
+  void request_chunks(VolumeId first, VolumeId last, ResyncPath path, DiskId disk = 0) {
+    for (VolumeId volume = first; volume <= last; ++volume)
+      request_permit(
+          {.volume = volume, .target = disk != 0 ? disk : volume, .path = path, .full_copy_count = 2});
+    runtime.run_for(1ms);
+  }
+
+  ManualRuntime runtime;
+  FetchScheduler scheduler{runtime};
+  std::vector<VolumeId> granted_volumes;
+  std::map<VolumeId, std::unique_ptr<ResyncPermit>> permits;
+};
+
+TEST_F(FetchSchedulerTest, GrantsStatesFirstThenByRiskAndGapLength) {
+  request_permit({.volume = 1, .target = 1, .full_copy_count = 3, .full_site_count = 2});
+  request_permit({.volume = 2, .target = 2, .full_copy_count = 2, .full_site_count = 2});
+  request_permit({.volume = 3, .target = 3, .full_copy_count = 2, .full_site_count = 1});
+  request_permit(
+      {.volume = 4, .target = 4, .full_copy_count = 2, .full_site_count = 1, .awaits_failback = true});
+  request_permit(
+      {.volume = 5, .target = 5, .full_copy_count = 2, .full_site_count = 1, .missing_entry_count = 9});
+  request_permit({.volume = 6, .target = 6, .full_copy_count = 1, .full_site_count = 1});
+  request_permit({.volume = 7, .target = 7, .full_copy_count = 3, .missing_entry_count = 0});
+  runtime.run_for(1ms);
+  EXPECT_THAT(granted_volumes, ElementsAre(7, 6, 5, 4, 3, 2, 1));
+}
+
+TEST_F(FetchSchedulerTest, SlowDiskOrPathHoldsUpOnlyItsOwnCopies) {
+  request_chunks(1, 20, ResyncPath::kLink, 1);
+  EXPECT_EQ(permits.size(), FetchScheduler::kMaxDiskFetchCount);
+  request_chunks(21, 60, ResyncPath::kLink);
+  EXPECT_EQ(permits.size(), FetchScheduler::kMaxNodeFetchCount);
+  request_chunks(61, 99, ResyncPath::kSite);
+  EXPECT_EQ(permits.size(), 2 * FetchScheduler::kMaxNodeFetchCount);
+  permits.erase(1);
+  runtime.run_for(1ms);
+  EXPECT_EQ(granted_volumes.back(), FetchScheduler::kMaxDiskFetchCount + 1);
+}
+
+TEST_F(FetchSchedulerTest, WaitingFetchesDoNotBlockALastCopy) {
+  request_chunks(1, 5, ResyncPath::kLink, 1);
+  request_permit({.volume = 9, .target = 1, .path = ResyncPath::kLink, .full_copy_count = 1});
+  runtime.run_for(1ms);
+  EXPECT_TRUE(permits.contains(9));
+}
+
+TEST_F(FetchSchedulerTest, NearlyFullDiskReportsARedundantWaitingCopyWithoutDelay) {
+  request_chunks(1, 2, ResyncPath::kLink);
+  request_permit({.volume = 3, .target = 3, .full_copy_count = 1});
+  runtime.run_for(1ms);
+  EXPECT_FALSE(permits.at(1)->check_space(935, 1000));
+  EXPECT_FALSE(permits.at(2)->check_space(945, 1000));
+  EXPECT_FALSE(permits.at(3)->check_space(945, 1000));
+  EXPECT_THAT(scheduler.make_report().out_of_space_copies(),
+              ElementsAre(testing::Property(&wire::RepairReport::Copy::volume, 2)));
+}
+
+TEST_F(FetchSchedulerTest, YieldingKeepsLastCopiesAndOneFetchPerPath) {
+  scheduler.set_yielding(true);
+  request_chunks(1, 5, ResyncPath::kLink);
+  request_chunks(6, 10, ResyncPath::kSite);
+  for (const VolumeId volume : {11, 12})
+    request_permit({.volume = volume, .target = 1, .full_copy_count = 1});
+  runtime.run_for(1ms);
+  EXPECT_THAT(granted_volumes, ElementsAre(1, 6, 11, 12));
+  scheduler.set_yielding(false);
+  runtime.run_for(1ms);
+  EXPECT_EQ(permits.size(), 12);
+}
+
+TEST_F(FetchSchedulerTest, SmallReplyGivesNoEstimateForALargeCopy) {
+  request_permit({.volume = 1, .target = 1, .remaining_bytes = 100'000'000});
+  runtime.run_for(1s);
+  permits.at(1)->record_progress(200, 200);
+  EXPECT_EQ(scheduler.make_report().copies(0).remaining_seconds(), 0);
+  permits.at(1)->record_progress(1'000'000, 1'000'000);
+  EXPECT_EQ(scheduler.make_report().copies(0).remaining_seconds(), 100);
+}
+
+TEST_F(FetchSchedulerTest, IdlePeriodDoesNotLengthenTheNextEstimate) {
+  request_permit({.volume = 1, .target = 1, .remaining_bytes = 1'000'000});
+  runtime.run_for(1s);
+  permits.at(1)->record_progress(1'000'000, 1'000'000);
+  permits.clear();
+  runtime.run_for(10min);
+  request_permit({.volume = 2, .target = 1, .remaining_bytes = 100'000'000});
+  runtime.run_for(1s);
+  EXPECT_EQ(scheduler.make_report().copies(0).remaining_seconds(), 0);
+}
+
+TEST_F(FetchSchedulerTest, EstimateIncludesTheVolumesAhead) {
+  for (const VolumeId volume : {1, 2})
+    request_permit({.volume = volume, .target = 1, .remaining_bytes = 50'000});
+  runtime.run_for(1s);
+  permits.at(1)->record_progress(100, 10'000);
+  const wire::RepairReport report = scheduler.make_report();
+  ASSERT_EQ(report.copies_size(), 2);
+  EXPECT_EQ(report.copies(0).remaining_seconds(), 6);
+  EXPECT_EQ(report.copies(1).remaining_seconds(), 11);
+  EXPECT_EQ(scheduler.get_fetched_bytes(), 100);
+}
+
+}  // namespace
+}  // namespace twinstore
