@@ -1,6 +1,7 @@
 #include "node/transaction_service.h"
 
 #include <map>
+#include <span>
 
 #include "common/keys.h"
 #include "common/text.h"
@@ -57,8 +58,18 @@ struct NameReading {
   std::vector<std::string> foreign_names;
 };
 
+// A transaction without an explicit outcome key has each of its names as one.
+bool have_common_outcome_key(const wire::StoredOutcome& first, const wire::StoredOutcome& second) {
+  const auto list_keys = [](const wire::StoredOutcome& outcome) {
+    return std::span(outcome.names().data(), outcome.has_outcome_key() ? 1 : outcome.names().size());
+  };
+  const auto is_equal = [](const std::string* left, const std::string* right) { return *left == *right; };
+  const auto keys = list_keys(first);
+  return std::ranges::find_first_of(keys, list_keys(second), is_equal) != keys.end();
+}
+
 // Several transactions may use one keyspace name, so its cell is evidence about `request` only if both have
-// the same first name, or the caller could have sent both.
+// the same outcome key, or the caller could have sent both.
 void add_keyspace_verdict(const RequestContext& caller, const OutcomeCellId& cell,
                           const wire::StoredOutcome& outcome, const wire::StoredOutcome& request,
                           NameReading& reading) {
@@ -69,9 +80,8 @@ void add_keyspace_verdict(const RequestContext& caller, const OutcomeCellId& cel
   if (is_foreign && has_own_name && get_name_state(outcome) != NameState::kFree)
     return reading.foreign_names.push_back(name);
   Verdict verdict = judge_outcome(cell.id, outcome, &request);
-  const bool is_other_name =
-      (has_own_name || outcome.has_outcome_key()) && outcome.names(0) != request.names(0);
-  if (verdict.state == NameState::kCommitted && (is_foreign || (is_other_name && !verdict.answer)))
+  if (verdict.state == NameState::kCommitted &&
+      (is_foreign || (!verdict.answer && !have_common_outcome_key(request, outcome))))
     verdict = make_uncertain_verdict(
         cell.id, outcome, "under another outcome key; if this is another transaction, pass its outcomeKey");
   reading.verdict = choose_verdict(std::move(reading.verdict), std::move(verdict));
