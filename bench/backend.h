@@ -51,6 +51,8 @@ struct BackendOptions {
   std::string ca_file;
   // Twinstore only.
   std::string keyspace = "north";
+  // Twinstore only: commits have no outcome key, so each also locks the volume of the name "KEYSPACE/".
+  bool omits_outcome_key = false;
   // PostgreSQL only.
   size_t connections_per_thread = 16;
 };

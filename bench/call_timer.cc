@@ -68,6 +68,7 @@ class Caller {
       mutation.set_key(make_key((group * options_.group_size) + index));
       mutation.mutable_put()->set_data(make_payload(mutation.key(), 0, options_.value_bytes));
     }
+    request.set_outcome_key(request.mutations(0).key());
     return request;
   }
 

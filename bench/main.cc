@@ -81,6 +81,8 @@ void add_load_command(CLI::App& app) {
       ->required();
   command.add_option("--ca-file", arguments->backend.ca_file, "etcd: the CA certificate");
   command.add_option("--keyspace", arguments->backend.keyspace, "Twinstore: the keyspace of all keys");
+  command.add_flag("--no-outcome-key", arguments->backend.omits_outcome_key,
+                   "Twinstore: name each transaction by its id alone, which costs one more volume");
   command
       .add_option("--connections-per-thread", arguments->backend.connections_per_thread,
                   "PostgreSQL: the pool size")

@@ -163,6 +163,7 @@ def measure_system(system: str, seed: int, arguments: argparse.Namespace) -> Fig
         command += [f"--key-count={arguments.key_count or (200_000 if arguments.quick else 2_000_000)}"]
         command += [f"--connections-per-thread={max(1, connection_count // generator_count)}"]
         command += [f"--keyspace={arguments.keyspace}"]
+        command += ["--no-outcome-key"] if arguments.no_outcome_key else []
         generator = LoadGenerator(stack, pin_command(cores[:generator_count], command), deployment)
         deployment.finish_preload()
         os.sync()
@@ -213,6 +214,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     add_option("--lab-arguments", default="", help="more arguments for twinstore-lab up")
     add_option("--keyspace", default="north", help="Twinstore's keyspace; state spreads the owners over both sites")
+    add_option("--no-outcome-key", action="store_true", help="Twinstore's commits are named by their id alone")
     add_option("--postgresql-bin", type=Path, default=Path("/opt/postgresql/bin"), help="PostgreSQL's programs")
     add_option("--postgresql-connections", type=int, help="the pool size; 192 if unset, or 16 with contended keys")
     add_option("--generator-cores", type=int, help="a quarter if unset; the link gets an eighth, the servers the rest")

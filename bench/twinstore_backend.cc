@@ -12,8 +12,8 @@ const HttpClientOptions kHttpOptions{.max_connections_per_origin = 32};
 class TwinstoreBackend final : public Backend {
  public:
   TwinstoreBackend(EventLoop& loop, std::shared_ptr<TlsContext> tls, ClientConfig config,
-                   std::string keyspace)
-      : keyspace_(std::move(keyspace)),
+                   BackendOptions options)
+      : options_(std::move(options)),
         http_client_(make_http_client(loop, std::move(tls), kHttpOptions)),
         client_(loop, *http_client_, std::move(config)) {}
 
@@ -51,6 +51,10 @@ class TwinstoreBackend final : public Backend {
         mutation.mutable_add()->set_delta(ledger.delta);
       }
     }
+    if (!options_.omits_outcome_key) {
+      request.set_outcome_key(request.mutations(0).key());
+      request.set_attempt(1);
+    }
     client_.commit(request, kCallOptions, [done = std::move(done)](const Result<v1::CommitResponse>& reply) {
       if (reply && reply->outcome() == v1::OUTCOME_CONDITION_FAILED)
         return done(make_error(ErrorCode::kAborted, "the ledger has changed"));
@@ -71,10 +75,10 @@ class TwinstoreBackend final : public Backend {
 
  private:
   [[nodiscard]] std::string make_key(const auto& name) const {
-    return fmt::format("{}/bench/{}", keyspace_, name);
+    return fmt::format("{}/bench/{}", options_.keyspace, name);
   }
 
-  std::string keyspace_;
+  BackendOptions options_;
   std::unique_ptr<HttpClient> http_client_;
   Client client_;
 };
@@ -93,7 +97,7 @@ Result<std::unique_ptr<Backend>> create_twinstore_backend(EventLoop& loop, const
   if (!config) return tl::unexpected(config.error());
   const auto tls = TlsContext::load(TlsRole::kHttpClient, {.ca_file = config->ca_file});
   if (!tls) return tl::unexpected(tls.error());
-  return std::make_unique<TwinstoreBackend>(loop, *tls, *config, options.keyspace);
+  return std::make_unique<TwinstoreBackend>(loop, *tls, *config, options);
 }
 
 }  // namespace twinstore

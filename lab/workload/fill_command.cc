@@ -66,6 +66,7 @@ v1::CommitRequest make_commit(std::string_view kind, const std::string& keyspace
     mutation.mutable_put()->set_data(make_value(kind, mutation.key(), random));
     byte_count += mutation.key().size() + mutation.put().data().size();
   }
+  request.set_outcome_key(request.mutations(0).key());
   return request;
 }
 

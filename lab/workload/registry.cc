@@ -47,6 +47,8 @@ v1::CommitRequest build_commit_request(const std::string& transaction_id,
                                        const std::vector<PlannedWrite>& writes) {
   v1::CommitRequest request;
   request.set_transaction_id(transaction_id);
+  request.set_outcome_key(writes.at(0).key);
+  request.set_attempt(1);
   const uint64_t seed = XXH3_64bits(transaction_id.data(), transaction_id.size());
   for (const PlannedWrite& write : writes) {
     v1::Mutation& mutation = *request.add_mutations();

@@ -39,7 +39,8 @@ struct TransactionPlan {
   std::vector<PlannedWrite> writes;
 };
 
-// The values of the puts depend on `transaction_id`, so that a read identifies its writer.
+// The values of the puts depend on `transaction_id`, so that a read identifies its writer. The outcome key is
+// that of the first write, and `writes` must not be empty.
 v1::CommitRequest build_commit_request(const std::string& transaction_id,
                                        const std::vector<PlannedWrite>& writes);
 

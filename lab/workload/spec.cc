@@ -42,6 +42,7 @@ std::map<std::string, Field> list_fields(WorkloadSpec& spec) {
       {"background_timeout_ms", {&spec.background_timeout, 1, 6e5}},
       {"preload_bytes", {&spec.preload_bytes, 0, 1e13}},
       {"misbehaving_fraction", {&spec.misbehaving_fraction, 0, 1}},
+      {"plain_commit_fraction", {&spec.plain_commit_fraction, 0, 1}},
   };
   for (size_t index = 0; index < kTrafficClassCount; ++index) {
     fields[fmt::format("rates.{}", get_traffic_class_name(static_cast<TrafficClass>(index)))] = {

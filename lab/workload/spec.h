@@ -71,6 +71,8 @@ struct WorkloadSpec {
   // The share of arrivals that ignore Retry-After, reconnect for each attempt, and leave old attempts in
   // flight.
   double misbehaving_fraction = 0;
+  // The share of commits without an outcome key. Each also locks a volume for every keyspace that it mutates.
+  double plain_commit_fraction = 0;
   // On loopback, each office's misbehaving clients have an address of their own, unless this is set.
   bool has_shared_address = false;
   // If not empty, every request names this office, as if all came from one.

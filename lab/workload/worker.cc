@@ -174,6 +174,11 @@ void Worker::run_transaction_round(const ArrivalPointer& arrival) {
 void Worker::commit_transaction(const ArrivalPointer& arrival, const v1::GetResponse& records) {
   v1::CommitRequest request = build_commit_request(
       fmt::format("{}-{}-{}", spec_.run_id, worker_index_, ++transaction_count_), arrival->plan.writes);
+  // A draw advances `random_`, which also selects the offices, so the default makes none.
+  if (spec_.plain_commit_fraction > 0 && std::bernoulli_distribution(spec_.plain_commit_fraction)(random_)) {
+    request.clear_outcome_key();
+    request.clear_attempt();
+  }
   for (const v1::Record& record : records.records()) {
     v1::Condition& condition = *request.add_conditions();
     condition.set_key(record.key());
