@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -16,6 +17,18 @@ struct BenchRecord {
   std::string value;
 };
 
+struct BenchValue {
+  // Empty if the record is absent.
+  std::string data;
+  // Changes with every write.
+  uint64_t version = 0;
+};
+
+struct BenchCondition {
+  uint32_t key = 0;
+  uint64_t version = 0;
+};
+
 struct LedgerRecord {
   int64_t total = 0;
   // Changes with every write.
@@ -25,9 +38,17 @@ struct LedgerRecord {
 struct LedgerUpdate {
   // 0 leaves the ledger unchanged.
   int64_t delta = 0;
-  // If set, the transaction stores `expected->total + delta` on condition that the ledger is unchanged, and
-  // otherwise fails with kAborted and has no effect. If unset, it adds atomically.
+  // If set, the transaction stores `expected->total + delta` on condition that the ledger is unchanged. If
+  // unset, it adds atomically.
   std::optional<LedgerRecord> expected;
+};
+
+struct BenchWrite {
+  // In key order.
+  std::vector<BenchRecord> records;
+  // On keys of `records` that exist.
+  std::vector<BenchCondition> conditions;
+  LedgerUpdate ledger;
 };
 
 // One thread's connections to the system under test. Call from the event loop; completions never run inline.
@@ -35,11 +56,10 @@ class Backend {
  public:
   virtual ~Backend() = default;
 
-  // A linearizable read in one round trip. Returns the values in the order of `keys`; an absent one is empty.
-  virtual void read_values(const std::vector<uint32_t>& keys, Completion<std::vector<std::string>> done) = 0;
-  // Durably and atomically stores `records`, which are in key order, and applies `ledger`.
-  virtual void write_records(std::vector<BenchRecord> records, const LedgerUpdate& ledger,
-                             Completion<> done) = 0;
+  // A linearizable read in one round trip. Returns the values in the order of `keys`.
+  virtual void read_values(const std::vector<uint32_t>& keys, Completion<std::vector<BenchValue>> done) = 0;
+  // Durable and atomic. If a condition fails, the error is kAborted and the write has no effect.
+  virtual void write_records(BenchWrite write, Completion<> done) = 0;
   virtual void read_ledger(Completion<LedgerRecord> done) = 0;
 };
 
@@ -49,12 +69,15 @@ struct BackendOptions {
   std::string target;
   // etcd only.
   std::string ca_file;
-  // Twinstore only.
+  // Twinstore only: every key begins with KEYSPACE/KEY_PREFIX/.
   std::string keyspace = "north";
+  std::string key_prefix = "bench";
   // Twinstore only: commits have no outcome key, so each also locks the volume of the name "KEYSPACE/".
   bool omits_outcome_key = false;
-  // PostgreSQL only.
-  size_t connections_per_thread = 16;
+  // Twinstore only: by node URL, the URL of the relay through which clients of the other site reach it.
+  std::map<std::string, std::string> relay_urls;
+  // PostgreSQL's pool, or the most connections to each Twinstore node.
+  size_t connections_per_thread = 128;
 };
 
 inline constexpr Duration kBenchCallTimeout = 10s;
@@ -65,7 +88,7 @@ Result<> check_two_site_commit(const v1::CommitResponse& response);
 Result<std::unique_ptr<Backend>> create_twinstore_backend(EventLoop& loop, const BackendOptions& options);
 // Needs the tables that bench/systems.py creates.
 Result<std::unique_ptr<Backend>> create_postgresql_backend(EventLoop& loop, const BackendOptions& options);
-// etcd has no atomic add, so ledger calls fail with kUnimplemented.
+// Ledger calls and conditions fail with kUnimplemented.
 Result<std::unique_ptr<Backend>> create_etcd_backend(EventLoop& loop, const BackendOptions& options);
 
 }  // namespace twinstore

@@ -14,25 +14,24 @@ class EtcdBackend final : public Backend {
   EtcdBackend(EventLoop& loop, std::shared_ptr<grpc::Channel> channel)
       : loop_(loop), stub_(std::move(channel)) {}
 
-  void read_values(const std::vector<uint32_t>& keys, Completion<std::vector<std::string>> done) override {
+  void read_values(const std::vector<uint32_t>& keys, Completion<std::vector<BenchValue>> done) override {
     bench::EtcdTxnRequest request;
     for (const uint32_t key : keys) request.add_success()->mutable_range()->set_key(std::to_string(key));
     send_transaction(
         std::move(request), [done = std::move(done)](const Result<bench::EtcdTxnResponse>& reply) {
           done(reply.map([](const bench::EtcdTxnResponse& response) {
-            std::vector<std::string> values;
+            std::vector<BenchValue> values;
             for (const auto& result : response.responses())
-              values.push_back(result.range().kvs().empty() ? "" : result.range().kvs(0).value());
+              values.push_back({.data = result.range().kvs().empty() ? "" : result.range().kvs(0).value()});
             return values;
           }));
         });
   }
 
-  void write_records(std::vector<BenchRecord> records, const LedgerUpdate& ledger,
-                     Completion<> done) override {
-    if (ledger.delta != 0) return refuse_ledger_call(std::move(done));
+  void write_records(BenchWrite write, Completion<> done) override {
+    if (write.ledger.delta != 0 || !write.conditions.empty()) return refuse_call(std::move(done));
     bench::EtcdTxnRequest request;
-    for (BenchRecord& record : records) {
+    for (BenchRecord& record : write.records) {
       auto& put = *request.add_success()->mutable_put();
       put.set_key(std::to_string(record.key));
       put.set_value(std::move(record.value));
@@ -41,11 +40,13 @@ class EtcdBackend final : public Backend {
                      [done = std::move(done)](const auto& reply) { done(reply.map([](const auto&) {})); });
   }
 
-  void read_ledger(Completion<LedgerRecord> done) override { refuse_ledger_call(std::move(done)); }
+  void read_ledger(Completion<LedgerRecord> done) override { refuse_call(std::move(done)); }
 
  private:
-  void refuse_ledger_call(auto done) {
-    loop_.post([done] { done(make_error(ErrorCode::kUnimplemented, "etcd has no atomic add")); });
+  void refuse_call(auto done) {
+    loop_.post([done] {
+      done(make_error(ErrorCode::kUnimplemented, "the etcd backend has no ledger and no conditions"));
+    });
   }
 
   void send_transaction(bench::EtcdTxnRequest request, Completion<bench::EtcdTxnResponse> done) {

@@ -6,6 +6,7 @@
 #include "bench/value_checker.h"
 #include "lab/workload/loop_thread.h"
 #include "lab/workload/results.h"
+#include "lab/workload/zipf_distribution.h"
 
 namespace twinstore {
 
@@ -13,35 +14,51 @@ namespace twinstore {
 enum class LedgerMode : uint8_t {
   kNone,
   kAdd,
-  // Reads the ledger, writes the new total on condition that it is unchanged, and repeats both on a conflict.
+  // Reads the ledger, and writes the new total on condition that it is unchanged.
   kConditionalWrite,
 };
 
 struct GeneratorOptions {
   uint32_t key_count = 2'000'000;
   size_t value_bytes = 300;
-  // 0 is uniform.
+  // The skew of the keys of transactions and of lookups; 0 is uniform.
   double zipf_exponent = 0;
+  double lookup_zipf_exponent = 0.99;
+  // A commit requires that the records that it read are unchanged.
+  bool has_conditions = false;
   LedgerMode ledger_mode = LedgerMode::kNone;
   size_t thread_count = 8;
   uint64_t seed = 1;
 };
 
-struct StepResults {
-  ClassResults transactions;
-  // The commit alone, without the read before it.
-  LatencyHistogram commit_latency;
-  // Commits whose condition failed.
-  uint64_t conflict_count = 0;
-  uint64_t wrong_answer_count = 0;
-  std::string last_error;
+struct Step {
+  // Transactions and lookups per second.
+  double rate = 0;
+  double lookup_rate = 0;
+  Duration duration{};
+  // The step ends early once so many arrivals of one kind took longer that their p99 must exceed this.
+  Duration p99_limit = Duration::max();
 };
 
-// The benchmark transaction: draw six distinct keys, read three in one round trip, then write all six
-// atomically.
+struct StepResults {
+  // How long arrivals were offered.
+  Duration duration{};
+  ClassResults transactions;
+  ClassResults lookups;
+  // A transaction's two calls.
+  LatencyHistogram read_latency;
+  LatencyHistogram commit_latency;
+  uint64_t wrong_answer_count = 0;
+  std::string last_error;
+
+  void merge(const StepResults& other);
+};
+
+// The benchmark transaction draws six distinct keys, reads three in one round trip, and then writes all six
+// atomically. It starts again if a condition fails. A lookup reads one key.
 class Generator {
  public:
-  using BackendFactory = std::function<Result<std::unique_ptr<Backend>>(EventLoop&)>;
+  using BackendFactory = std::function<Result<std::unique_ptr<Backend>>(EventLoop&, size_t thread_index)>;
 
   explicit Generator(const GeneratorOptions& options);
   ~Generator();
@@ -49,8 +66,8 @@ class Generator {
   // Call first, once. Each of these methods blocks.
   Result<> connect_backends(const BackendFactory& create_backend);
   Result<> preload_keys();
-  // Offers Poisson arrivals for `duration`, waits for them all, and checks the ledger's total.
-  Result<StepResults> run_step(double rate, Duration duration);
+  // Offers Poisson arrivals, waits for them all, and checks the ledger's total.
+  Result<StepResults> run_step(const Step& step);
 
  private:
   class Stream;
@@ -59,8 +76,8 @@ class Generator {
 
   GeneratorOptions options_;
   ValueChecker checker_;
-  // By rank; empty for uniform keys.
-  std::vector<double> cumulative_weights_;
+  ZipfDistribution transaction_ranks_;
+  ZipfDistribution lookup_ranks_;
   std::deque<LoopThread> threads_;
   // backends_[i] runs on threads_[i].
   std::vector<std::unique_ptr<Backend>> backends_;

@@ -1,12 +1,13 @@
 #include <unistd.h>
 
 #include <boost/json.hpp>
-#include <cmath>
 #include <csignal>
 #include <iostream>
+#include <iterator>
 
 #include "bench/call_timer.h"
 #include "bench/generator.h"
+#include "common/cpu_affinity.h"
 #include "common/keys.h"
 #include "lab/command.h"
 #include "lab/link/link_emulator.h"
@@ -23,6 +24,9 @@ const std::map<std::string, decltype(&create_etcd_backend)> kBackendFactories = 
 
 struct LoadArguments {
   std::string system;
+  // Thread i uses target i modulo their count.
+  std::vector<std::string> targets;
+  std::vector<std::pair<std::string, std::string>> relay_urls;
   BackendOptions backend;
   GeneratorOptions generator;
   bool skips_preload = false;
@@ -30,70 +34,104 @@ struct LoadArguments {
 
 // An infinite percentile is null.
 void print_step_results(const StepResults& results) {
-  const ClassResults& transactions = results.transactions;
-  const auto encode = [](double milliseconds) {
-    return std::isinf(milliseconds) ? boost::json::value() : boost::json::value(milliseconds);
+  boost::json::object line{{"duration_s", std::chrono::duration<double>(results.duration).count()},
+                           {"succeeded_count", results.transactions.succeeded_count},
+                           {"failed_count", results.transactions.get_failed_count()},
+                           {"conflict_count", results.transactions.conflict_count},
+                           {"wrong_answer_count", results.wrong_answer_count}};
+  const auto add_percentiles = [&line](std::string_view prefix, const LatencyHistogram& latency) {
+    for (const int percent : {50, 99})
+      line[fmt::format("{}p{}_ms", prefix, percent)] = encode_percentile(latency, percent / 100.0);
   };
-  std::cout << boost::json::object{{"succeeded_count", transactions.succeeded_count},
-                                   {"failed_count", transactions.get_failed_count()},
-                                   {"conflict_count", results.conflict_count},
-                                   {"wrong_answer_count", results.wrong_answer_count},
-                                   {"p50_ms", encode(transactions.latency.get_percentile_ms(0.5))},
-                                   {"p99_ms", encode(transactions.latency.get_percentile_ms(0.99))},
-                                   {"commit_p50_ms", encode(results.commit_latency.get_percentile_ms(0.5))},
-                                   {"commit_p99_ms", encode(results.commit_latency.get_percentile_ms(0.99))},
-                                   {"last_error", results.last_error}}
-            << '\n'
-            << std::flush;
+  add_percentiles("", results.transactions.latency);
+  add_percentiles("commit_", results.commit_latency);
+  add_percentiles("read_", results.read_latency);
+  add_percentiles("lookup_", results.lookups.latency);
+  line["lookup_succeeded_count"] = results.lookups.succeeded_count;
+  line["lookup_failed_count"] = results.lookups.get_failed_count();
+  line["last_error"] = results.last_error;
+  std::cout << line << '\n' << std::flush;
+}
+
+Result<Step> parse_step(const std::string& line) {
+  constexpr double kMaxRate = 1e7;
+  constexpr double kMaxMilliseconds = 86'400'000;
+  std::istringstream stream(line);
+  std::vector<double> numbers{std::istream_iterator<double>(stream), {}};
+  const size_t count = numbers.size();
+  numbers.resize(4);
+  const auto is_within = [&](size_t index, double maximum) {
+    return numbers[index] >= 0 && numbers[index] <= maximum;
+  };
+  if (!stream.eof() || count > numbers.size() || !is_within(0, kMaxRate) || !is_within(1, kMaxMilliseconds) ||
+      !is_within(2, kMaxRate) || !is_within(3, kMaxMilliseconds) || numbers[1] == 0) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "expected RATE MILLISECONDS [LOOKUP_RATE [P99_LIMIT_MS]], with rates up to 1e7 and times "
+        "up to a day, got: {}",
+        line);
+  }
+  const auto convert = [](double milliseconds) { return Duration(static_cast<int64_t>(milliseconds * 1e6)); };
+  return Step{.rate = numbers[0],
+              .lookup_rate = numbers[2],
+              .duration = convert(numbers[1]),
+              .p99_limit = numbers[3] > 0 ? convert(numbers[3]) : Duration::max()};
 }
 
 void run_load(const LoadArguments& arguments) {
   Generator generator(arguments.generator);
-  get_value_or_exit(generator.connect_backends(
-      [&](EventLoop& loop) { return kBackendFactories.at(arguments.system)(loop, arguments.backend); }));
+  get_value_or_exit(generator.connect_backends([&](EventLoop& loop, size_t thread_index) {
+    BackendOptions options = arguments.backend;
+    options.target = arguments.targets[thread_index % arguments.targets.size()];
+    options.relay_urls = {arguments.relay_urls.begin(), arguments.relay_urls.end()};
+    return kBackendFactories.at(arguments.system)(loop, options);
+  }));
   if (!arguments.skips_preload) get_value_or_exit(generator.preload_keys());
   std::cout << "ready\n" << std::flush;
-  for (std::string line; std::getline(std::cin, line);) {
-    double rate = 0;
-    int64_t duration_ms = 0;
-    if (!(std::istringstream(line) >> rate >> duration_ms) || rate <= 0 || rate > 1e7 || duration_ms <= 0 ||
-        duration_ms > 86'400'000) {
-      get_value_or_exit(
-          Result<>(make_error(ErrorCode::kInvalidArgument,
-                              "expected RATE (up to 1e7) and MILLISECONDS (up to a day), got: {}", line)));
-    }
-    print_step_results(get_value_or_exit(generator.run_step(rate, std::chrono::milliseconds(duration_ms))));
-  }
+  for (std::string line; std::getline(std::cin, line);)
+    print_step_results(get_value_or_exit(generator.run_step(get_value_or_exit(parse_step(line)))));
 }
 
 void add_load_command(CLI::App& app) {
   const auto arguments = std::make_shared<LoadArguments>();
-  CLI::App& command = *app.add_subcommand(
-      "load",
-      "Preload the keys; then, for each input line RATE MILLISECONDS, offer that load and print a JSON line");
+  CLI::App& command =
+      *app.add_subcommand("load",
+                          "Preload the keys; then, for each input line RATE MILLISECONDS [LOOKUP_RATE "
+                          "[P99_LIMIT_MS]], offer that "
+                          "load and print a JSON line. A step ends early once it must miss the limit.");
   command.option_defaults()->always_capture_default();
   command.add_option("system", arguments->system, "The system under test")
       ->required()
       ->check(CLI::IsMember(kBackendFactories));
   command
-      .add_option("target", arguments->backend.target,
-                  "A client.json, a libpq connection string, or etcd's host:port")
+      .add_option(
+          "target", arguments->targets,
+          "A client.json, a libpq connection string, or etcd's host:port; threads alternate among several")
       ->required();
   command.add_option("--ca-file", arguments->backend.ca_file, "etcd: the CA certificate");
   command.add_option("--keyspace", arguments->backend.keyspace, "Twinstore: the keyspace of all keys");
+  command.add_option("--key-prefix", arguments->backend.key_prefix,
+                     "Twinstore: follows the keyspace; each generator of a cluster needs its own");
+  command.add_option("--relay", arguments->relay_urls,
+                     "Twinstore: a node's URL, and its URL for clients whose home_site is the other site");
   command.add_flag("--no-outcome-key", arguments->backend.omits_outcome_key,
                    "Twinstore: name each transaction by its id alone, which costs one more volume");
   command
       .add_option("--connections-per-thread", arguments->backend.connections_per_thread,
-                  "PostgreSQL: the pool size")
+                  "PostgreSQL: the pool size; Twinstore: the limit for each node")
       ->check(CLI::Range(1, 1000));
   GeneratorOptions& generator = arguments->generator;
   command.add_option("--key-count", generator.key_count, "Keys to draw from")
       ->check(CLI::Range(100, 1'000'000'000));
   command.add_option("--value-bytes", generator.value_bytes, "The size of each value")
       ->check(CLI::Range(24, 16384));
-  command.add_option("--zipf-exponent", generator.zipf_exponent, "The skew of the keys; 0 is uniform")
+  command
+      .add_option("--zipf-exponent", generator.zipf_exponent, "The skew of transactions' keys; 0 is uniform")
       ->check(CLI::Range(0.0, 2.0));
+  command.add_option("--lookup-zipf-exponent", generator.lookup_zipf_exponent, "The skew of lookups' keys")
+      ->check(CLI::Range(0.0, 2.0));
+  command.add_flag("--conditions", generator.has_conditions,
+                   "A commit requires that the three records read are unchanged, and retries on a conflict");
   command.add_option("--threads", generator.thread_count, "Generator threads")->check(CLI::Range(1, 256));
   command.add_option("--seed", generator.seed, "Selects the keys and the arrival times");
   CLI::Option* ledger_flag = command.add_flag_callback(
@@ -156,7 +194,7 @@ struct LinkArguments {
 };
 
 void run_link(const LinkArguments& arguments) {
-  constexpr size_t kThreadCount = 2;
+  const size_t thread_count = std::min<size_t>(get_cpu_affinity().size(), 8);
   const auto link = get_value_or_exit(LinkState::open(arguments.state_path));
   link->set_shape(arguments.shape);
   std::vector<LinkRoute> routes;
@@ -165,7 +203,7 @@ void run_link(const LinkArguments& arguments) {
     routes.push_back(
         {.listener = get_value_or_exit(listen_on_loopback(listen_port)), .target_port = target_port});
   }
-  const LinkEmulator emulator(link, std::move(routes), kThreadCount);
+  const LinkEmulator emulator(link, std::move(routes), thread_count);
   pause();
 }
 

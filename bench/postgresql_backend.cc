@@ -25,21 +25,40 @@ const unsigned char* get_bytes(const QueryResult& result, int row, int column) {
   return reinterpret_cast<const unsigned char*>(PQgetvalue(result.get(), row, column));
 }
 
-// The parameters are the key and value of each record, the ledger's delta, and its expected total.
-std::string make_write_sql(size_t record_count, const LedgerUpdate& ledger) {
-  std::vector<std::string> rows;
-  rows.reserve(record_count);
-  for (size_t index = 0; index < record_count; ++index)
-    rows.push_back(fmt::format("(${}::int,${}::bytea)", 2 * index + 1, 2 * index + 2));
-  std::string source = fmt::format("values {}", fmt::join(rows, ","));
+// A value begins with its write's id, which serves as the version column.
+constexpr size_t kVersionBytes = sizeof(uint64_t);
+// The SQLSTATE that the schema's raise_conflict() raises.
+constexpr std::string_view kSerializationFailure = "40001";
+
+// The parameters are the key and value of each record, the key and version of each condition, the ledger's
+// delta, and its expected total.
+std::string make_write_sql(size_t record_count, size_t condition_count, const LedgerUpdate& ledger) {
+  size_t parameter_count = 0;
+  const auto format_pairs = [&](size_t count, fmt::format_string<size_t, size_t> format) {
+    std::vector<std::string> pairs(count);
+    for (std::string& pair : pairs) {
+      pair = fmt::format(format, parameter_count + 1, parameter_count + 2);
+      parameter_count += 2;
+    }
+    return pairs;
+  };
+  std::string source =
+      fmt::format("values {}", fmt::join(format_pairs(record_count, "(${}::int,${}::bytea)"), ","));
+  // The upsert evaluates this on the locked row, and the exception reverts the rows before it.
+  std::string condition;
+  if (condition_count > 0) {
+    condition = fmt::format(
+        " where case kv.k {} else true end or raise_conflict()",
+        fmt::join(format_pairs(condition_count, "when ${}::int then substr(kv.v, 1, 8) = ${}::bytea"), " "));
+  }
   // A data-modifying CTE that nothing reads runs after the main statement, so an add locks the hot row last.
-  std::string update = fmt::format("update ledger set total = total + ${}", 2 * record_count + 1);
+  std::string update = fmt::format("update ledger set total = total + ${}", parameter_count + 1);
   if (ledger.expected) {
-    update += fmt::format(" where total = ${} returning total", 2 * record_count + 2);
+    update += fmt::format(" where total = ${} returning total", parameter_count + 2);
     source = fmt::format("select * from ({}) r where exists (select from l)", source);
   }
-  return fmt::format("{}insert into kv {} on conflict (k) do update set v = excluded.v",
-                     ledger.delta == 0 ? "" : fmt::format("with l as ({}) ", update), source);
+  return fmt::format("{}insert into kv {} on conflict (k) do update set v = excluded.v{}",
+                     ledger.delta == 0 ? "" : fmt::format("with l as ({}) ", update), source, condition);
 }
 
 // Each call is one prepared statement in autocommit mode, with binary parameters and results.
@@ -57,7 +76,7 @@ class PostgresqlBackend final : public Backend {
     return {};
   }
 
-  void read_values(const std::vector<uint32_t>& keys, Completion<std::vector<std::string>> done) override {
+  void read_values(const std::vector<uint32_t>& keys, Completion<std::vector<BenchValue>> done) override {
     Query query{.name = fmt::format("read{}", keys.size())};
     query.make_sql = [count = keys.size()] {
       std::vector<std::string> parameters;
@@ -67,11 +86,13 @@ class PostgresqlBackend final : public Backend {
     for (const uint32_t key : keys) query.parameters.push_back(encode_integer(key));
     query.done = [keys, done = std::move(done)](const Result<QueryResult>& reply) {
       done(reply.map([&](const QueryResult& result) {
-        std::vector<std::string> values(keys.size());
+        std::vector<BenchValue> values(keys.size());
         for (int row = 0; row < PQntuples(result.get()); ++row) {
           const auto key = std::ranges::find(keys, boost::endian::load_big_u32(get_bytes(result, row, 0)));
-          values.at(key - keys.begin())
-              .assign(PQgetvalue(result.get(), row, 1), PQgetlength(result.get(), row, 1));
+          BenchValue& value = values.at(key - keys.begin());
+          value.data.assign(PQgetvalue(result.get(), row, 1), PQgetlength(result.get(), row, 1));
+          if (value.data.size() >= kVersionBytes)
+            value.version = boost::endian::load_big_u64(get_bytes(result, row, 1));
         }
         return values;
       }));
@@ -79,14 +100,18 @@ class PostgresqlBackend final : public Backend {
     submit_query(std::move(query));
   }
 
-  void write_records(std::vector<BenchRecord> records, const LedgerUpdate& ledger,
-                     Completion<> done) override {
-    Query query{
-        .name = fmt::format("write{}-{}-{}", records.size(), ledger.delta != 0, ledger.expected.has_value())};
-    query.make_sql = [count = records.size(), ledger] { return make_write_sql(count, ledger); };
-    for (BenchRecord& record : records) {
+  void write_records(BenchWrite write, Completion<> done) override {
+    const LedgerUpdate& ledger = write.ledger;
+    Query query{.name = fmt::format("write{}-{}-{}-{}", write.records.size(), write.conditions.size(),
+                                    ledger.delta != 0, ledger.expected.has_value())};
+    query.make_sql = std::bind_front(make_write_sql, write.records.size(), write.conditions.size(), ledger);
+    for (BenchRecord& record : write.records) {
       query.parameters.push_back(encode_integer(record.key));
       query.parameters.push_back(std::move(record.value));
+    }
+    for (const BenchCondition& condition : write.conditions) {
+      query.parameters.push_back(encode_integer(condition.key));
+      query.parameters.push_back(encode_integer(condition.version));
     }
     if (ledger.delta != 0) query.parameters.push_back(encode_integer(ledger.delta));
     if (ledger.expected) query.parameters.push_back(encode_integer(ledger.expected->version));
@@ -179,7 +204,10 @@ class PostgresqlBackend final : public Backend {
     Result<QueryResult> reply = std::exchange(connection.result, nullptr);
     if (const auto status = PQresultStatus(reply->get());
         status != PGRES_COMMAND_OK && status != PGRES_TUPLES_OK) {
-      reply = make_error(ErrorCode::kUnknown, "PostgreSQL: {}", PQerrorMessage(connection.handle.get()));
+      const char* state = PQresultErrorField(reply->get(), PG_DIAG_SQLSTATE);
+      const bool is_conflict = state != nullptr && state == kSerializationFailure;
+      reply = make_error(is_conflict ? ErrorCode::kAborted : ErrorCode::kUnknown, "PostgreSQL: {}",
+                         PQerrorMessage(connection.handle.get()));
     }
     const auto done = std::exchange(connection.done, nullptr);
     idle_connections_.push_back(&connection);

@@ -27,8 +27,8 @@ Figures = dict[str, float]
 P99_LIMIT_MS = 50
 # The search for the highest rate ends when its bounds are within this ratio.
 SEARCH_RESOLUTION = 1.07
-# A step far above the limit would leave a backlog of compaction for the next.
-SEARCH_GROWTH = 1.3
+# A step ends as soon as it must miss the limit, so one that is far too high leaves little backlog for the next.
+SEARCH_GROWTH = 1.5
 MIN_RATE = 5
 KEY_ARGUMENTS: dict[str, list[str]] = {
     "uniform": [],
@@ -42,23 +42,34 @@ STEP_FIGURES = [
     "p99_ms",
     "commit_p50_ms",
     "commit_p99_ms",
+    "read_p50_ms",
+    "read_p99_ms",
+    "lookup_p50_ms",
+    "lookup_p99_ms",
     "conflicts_per_commit",
     "cpu_us",
     "generator_cpu_us",
+    "link_cpu_us",
     "steal_cores",
 ]
 NO_PASSING_STEP: Figures = dict.fromkeys(STEP_FIGURES, math.nan) | {"rate": 0.0}
 
 
 def format_figures(figures: Figures) -> str:
-    return " ".join(f"{name}={value:.6g}" if value > 1000 else f"{name}={value:.3g}" for name, value in figures.items())
+    """Omit the figures that are 0, such as the latency of lookups if none ran."""
+    return " ".join(f"{name}={value:.{6 if value > 1000 else 3}g}" for name, value in figures.items() if value != 0)
+
+
+def meets_limit(figures: Figures) -> bool:
+    return max(figures["p99_ms"], figures["lookup_p99_ms"]) < P99_LIMIT_MS and figures["ended_early_s"] == 0
 
 
 class LoadGenerator:
     """A `twinstore-bench load` process that has preloaded the keys."""
 
-    def __init__(self, stack: ExitStack, command: list[str], deployment: Deployment) -> None:
-        self.server_pids = deployment.server_pids
+    def __init__(self, stack: ExitStack, command: list[str], deployment: Deployment, lookup_ratio: float = 0) -> None:
+        self.deployment = deployment
+        self.lookup_ratio = lookup_ratio
         self.process = stack.enter_context(
             subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         )
@@ -74,30 +85,33 @@ class LoadGenerator:
 
     def sample_counters(self) -> list[float]:
         return [
-            measure_cpu_seconds(self.server_pids),
+            measure_cpu_seconds(self.deployment.server_pids),
             measure_cpu_seconds([self.process.pid]),
+            measure_cpu_seconds(self.deployment.link_pids),
             measure_steal_seconds(),
             time.monotonic(),
         ]
 
-    def run_step(self, label: str, rate: float, duration_s: float) -> Figures:
-        """Offer `rate` transactions per second, and return the STEP_FIGURES."""
+    def run_step(self, label: str, rate: float, duration_s: float, p99_limit_ms: float = 0) -> Figures:
+        """Offer `rate` transactions per second, and return the STEP_FIGURES. A limit may end the step early."""
         before = self.sample_counters()
-        print(rate, round(duration_s * 1000), file=self.process.stdin, flush=True)
+        duration_ms = round(duration_s * 1000)
+        print(rate, duration_ms, rate * self.lookup_ratio, p99_limit_ms, file=self.process.stdin, flush=True)
         reply = json.loads(self.read_line())
-        server_s, generator_s, steal_s, elapsed_s = (
+        server_s, generator_s, link_s, steal_s, elapsed_s = (
             end - start for start, end in zip(before, self.sample_counters(), strict=True)
         )
         if reply["wrong_answer_count"] > 0:
-            raise BenchError(f"{reply['wrong_answer_count']} wrong answers at {rate:.0f} tx/s")
+            raise BenchError(f"{reply['wrong_answer_count']} wrong answers at {rate:.0f} tx/s: {reply['last_error']}")
         count = reply["succeeded_count"]
-        figures = {"rate": count / duration_s}
+        figures = {"rate": count / reply["duration_s"]}
         figures |= {name: math.inf if value is None else value for name, value in reply.items() if name.endswith("_ms")}
         figures["conflicts_per_commit"] = reply["conflict_count"] / max(count, 1)
-        figures["cpu_us"] = 1e6 * server_s / max(count, 1)
-        figures["generator_cpu_us"] = 1e6 * generator_s / max(count, 1)
+        for name, seconds in (("cpu_us", server_s), ("generator_cpu_us", generator_s), ("link_cpu_us", link_s)):
+            figures[name] = 1e6 * seconds / max(count, 1)
         figures["steal_cores"] = steal_s / elapsed_s
-        failures = f"failed={reply['failed_count']} {reply['last_error']}"
+        figures["ended_early_s"] = max(0, duration_ms / 1000 - reply["duration_s"])
+        failures = f"failed={reply['failed_count'] + reply['lookup_failed_count']} {reply['last_error']}"
         print(f"  {label} offered={rate:.0f} {format_figures(figures)} {failures}", flush=True)
         return figures
 
@@ -106,11 +120,11 @@ class LoadGenerator:
         best = NO_PASSING_STEP
         passed_rate, failed_rate, rate = 0.0, math.inf, start_rate
         while failed_rate > passed_rate * SEARCH_RESOLUTION and rate >= MIN_RATE:
-            figures = self.run_step("search", rate, step_s)
+            figures = self.run_step("search", rate, step_s, P99_LIMIT_MS)
             # One stall of a shared machine would end the search, so a step that kept up gets a second try.
-            if figures["p50_ms"] < P99_LIMIT_MS <= figures["p99_ms"]:
-                figures = self.run_step("repeat", rate, step_s)
-            if figures["p99_ms"] < P99_LIMIT_MS:
+            if figures["p50_ms"] < P99_LIMIT_MS and not meets_limit(figures):
+                figures = self.run_step("repeat", rate, step_s, P99_LIMIT_MS)
+            if meets_limit(figures):
                 passed_rate, best = rate, figures
             else:
                 failed_rate = rate
@@ -120,8 +134,8 @@ class LoadGenerator:
     def confirm_rate(self, rate: float, duration_s: float) -> Figures:
         """Lower `rate` by SEARCH_RESOLUTION until a step of `duration_s` meets the p99 limit; return its figures."""
         while rate >= MIN_RATE:
-            figures = self.run_step("confirm", rate, duration_s)
-            if figures["p99_ms"] < P99_LIMIT_MS:
+            figures = self.run_step("confirm", rate, duration_s, P99_LIMIT_MS)
+            if meets_limit(figures):
                 return figures
             rate /= SEARCH_RESOLUTION
         return NO_PASSING_STEP
@@ -144,6 +158,9 @@ def measure_system(system: str, seed: int, arguments: argparse.Namespace) -> Fig
         copy_count=arguments.copies,
         lab_arguments=shlex.split(arguments.lab_arguments),
         wal_segment_count=8 if arguments.quick else 40,
+        has_clients_at_both_sites=arguments.clients_at_both_sites,
+        postgresql_settings=arguments.postgresql_setting,
+        generator_directory=arguments.generator_bin and arguments.generator_bin.resolve(),
     )
     step_s = arguments.step_s or (2 if arguments.quick else 10)
     connection_count = arguments.postgresql_connections or (192 if arguments.keys == "uniform" else 16)
@@ -152,19 +169,17 @@ def measure_system(system: str, seed: int, arguments: argparse.Namespace) -> Fig
             tempfile.TemporaryDirectory(prefix="twinstore-bench-", dir=arguments.data_directory)
         )
         deployment = STARTERS[system](stack, Path(directory).resolve(), environment)
-        command: list[object] = [
-            environment.binary_directory / "twinstore-bench",
-            "load",
-            system,
-            *deployment.load_arguments,
-        ]
+        command: list[object] = [environment.get_bench_program(), "load", system, *deployment.load_arguments]
         command += KEY_ARGUMENTS[arguments.keys]
         command += [f"--seed={seed}", f"--threads={generator_count}"]
         command += [f"--key-count={arguments.key_count or (200_000 if arguments.quick else 2_000_000)}"]
-        command += [f"--connections-per-thread={max(1, connection_count // generator_count)}"]
+        if system == "postgresql":
+            command += [f"--connections-per-thread={max(1, connection_count // generator_count)}"]
+        command += ["--conditions"] if arguments.conditions else []
         command += [f"--keyspace={arguments.keyspace}"]
         command += ["--no-outcome-key"] if arguments.no_outcome_key else []
-        generator = LoadGenerator(stack, pin_command(cores[:generator_count], command), deployment)
+        pinned_command = pin_command(cores[:generator_count], command)
+        generator = LoadGenerator(stack, pinned_command, deployment, arguments.lookups_per_transaction)
         deployment.finish_preload()
         os.sync()
 
@@ -191,6 +206,9 @@ def parse_arguments() -> argparse.Namespace:
         default="uniform",
         help="ledger is uniform plus one statewide add; conditional reads that record and writes it conditionally",
     )
+    add_option("--conditions", action="store_true", help="a commit requires that the records read are unchanged")
+    add_option("--lookups-per-transaction", type=float, default=0, help="reads of one key, with a Zipf skew of 0.99")
+    add_option("--clients-at-both-sites", action="store_true", help="clients cross the link to the other site")
     add_option("--copies", type=int, choices=[2, 4], default=2, help="of Twinstore and PostgreSQL; etcd has 3")
     add_option("--link-rtt-ms", type=float, default=0, help="the round trip time between the sites")
     add_option(
@@ -212,11 +230,13 @@ def parse_arguments() -> argparse.Namespace:
     add_option(
         "--bin", type=Path, default=Path(__file__).parent.parent / "build/release/bin", help="Twinstore's programs"
     )
+    add_option("--generator-bin", type=Path, help="the directory of twinstore-bench; --bin if unset")
     add_option("--lab-arguments", default="", help="more arguments for twinstore-lab up")
     add_option("--keyspace", default="north", help="Twinstore's keyspace; state spreads the owners over both sites")
     add_option("--no-outcome-key", action="store_true", help="Twinstore's commits are named by their id alone")
     add_option("--postgresql-bin", type=Path, default=Path("/opt/postgresql/bin"), help="PostgreSQL's programs")
     add_option("--postgresql-connections", type=int, help="the pool size; 192 if unset, or 16 with contended keys")
+    add_option("--postgresql-setting", action="append", default=[], help="such as 'shared_buffers = 1GB'")
     add_option("--generator-cores", type=int, help="a quarter if unset; the link gets an eighth, the servers the rest")
     arguments = parser.parse_args()
 
@@ -229,6 +249,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--ratio needs two systems")
     if arguments.keys in ("ledger", "conditional") and "etcd" in arguments.systems:
         parser.error(f"--keys {arguments.keys} is not implemented for etcd")
+    if (arguments.conditions or arguments.clients_at_both_sites) and "etcd" in arguments.systems:
+        parser.error("--conditions and --clients-at-both-sites are not implemented for etcd")
     return arguments
 
 

@@ -6,7 +6,7 @@ import shutil
 import signal
 from collections.abc import Callable
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
@@ -34,6 +34,15 @@ class Environment:
     copy_count: int
     lab_arguments: list[str]
     wal_segment_count: int
+    # Half of the clients are at each site, and cross the link to reach the other's servers.
+    has_clients_at_both_sites: bool = False
+    # Lines for postgresql.conf that override POSTGRESQL_SETTINGS.
+    postgresql_settings: list[str] = field(default_factory=list)
+    # The directory of twinstore-bench, if it is not `binary_directory`.
+    generator_directory: Path | None = None
+
+    def get_bench_program(self) -> Path:
+        return (self.generator_directory or self.binary_directory) / "twinstore-bench"
 
 
 @dataclass
@@ -44,6 +53,7 @@ class Deployment:
     load_arguments: list[str]
     # These processes and their descendants count as server CPU. The link emulator does not.
     server_pids: list[int]
+    link_pids: list[int]
     finish_preload: Callable[[], object] = lambda: None
 
 
@@ -57,17 +67,36 @@ def create_certificate(directory: Path) -> tuple[Path, Path]:
     return certificate, key
 
 
-def start_link(stack: ExitStack, directory: Path, environment: Environment, ports: list[int]) -> list[int]:
-    """Return, for each of `ports`, the port through which the other site reaches it."""
+def start_link(
+    stack: ExitStack, directory: Path, environment: Environment, ports: list[int]
+) -> tuple[list[int], list[int]]:
+    """Return, for each of `ports`, the port through which the other site reaches it; and the relay's pid, if any."""
     if environment.link_rtt_ms == 0:
-        return ports
+        return ports, []
     relay_ports = allocate_ports(len(ports))
-    command: list[object] = [environment.binary_directory / "twinstore-bench", "link"]
+    command: list[object] = [environment.get_bench_program(), "link"]
     command += ["--state-file", directory / "link", "--rtt-ms", environment.link_rtt_ms]
     for relay_port, port in zip(relay_ports, ports, strict=True):
         command += ["--route", relay_port, port]
-    start_process(stack, pin_command(environment.link_cores, command), directory / "link.log", signal.SIGKILL)
-    return relay_ports
+    pid = start_process(stack, pin_command(environment.link_cores, command), directory / "link.log", signal.SIGKILL)
+    return relay_ports, [pid]
+
+
+def place_twinstore_clients(
+    stack: ExitStack, directory: Path, environment: Environment, config_path: Path
+) -> tuple[list[str], list[int]]:
+    """Return the generator's arguments for clients at both sites, and the pid of their relay, if any."""
+    config = json.loads(config_path.read_text())
+    arguments = []
+    for site in config["sites"]:
+        site_path = config_path.with_name(f"client-{site}.json")
+        site_path.write_text(json.dumps(config | {"home_site": site}))
+        arguments.append(str(site_path))
+    urls = [url for site_urls in config["sites"].values() for url in site_urls]
+    relay_ports, pids = start_link(stack, directory, environment, [int(url.rpartition(":")[2]) for url in urls])
+    for url, port in zip(urls, relay_ports, strict=True):
+        arguments += ["--relay", url, f"https://127.0.0.1:{port}"]
+    return arguments, pids
 
 
 def start_twinstore(stack: ExitStack, directory: Path, environment: Environment) -> Deployment:
@@ -87,7 +116,7 @@ def start_twinstore(stack: ExitStack, directory: Path, environment: Environment)
     stack.callback(lambda: lab_directory.exists() and run_command([lab, "down", "--dir", lab_directory]))
     run_command(pin_command(environment.server_cores, command + list(environment.lab_arguments)))
 
-    server_pids = []
+    server_pids, link_pids = [], []
     for pid, command_line in read_process_files("cmdline").items():
         if str(lab_directory) not in command_line:
             continue
@@ -95,9 +124,13 @@ def start_twinstore(stack: ExitStack, directory: Path, environment: Environment)
             run_command(
                 ["taskset", "--all-tasks", "--cpu-list", "--pid", ",".join(map(str, environment.link_cores)), pid]
             )
+            link_pids.append(pid)
         else:
             server_pids.append(pid)
-    return Deployment([str(lab_directory / "client.json")], server_pids)
+    if not environment.has_clients_at_both_sites:
+        return Deployment([str(lab_directory / "client.json")], server_pids, link_pids)
+    arguments, relay_pids = place_twinstore_clients(stack, directory, environment, lab_directory / "client.json")
+    return Deployment(arguments, server_pids, link_pids + relay_pids)
 
 
 POSTGRESQL_SETTINGS = """
@@ -114,16 +147,19 @@ max_wal_size = 12GB
 min_wal_size = 4GB
 checkpoint_timeout = 30min
 hot_standby = on
-max_connections = 600
+max_connections = 1000
 plan_cache_mode = force_generic_plan
 random_page_cost = 1.1
 jit = off
+log_min_error_statement = fatal
 """
 
 POSTGRESQL_SCHEMA = """
 create table kv (k int primary key, v bytea not null) with (fillfactor = 80);
 create table ledger (total bigint not null);
 insert into ledger values (0);
+create function raise_conflict() returns boolean language plpgsql as
+  $$ begin raise 'a condition failed' using errcode = 'serialization_failure'; end $$;
 """
 
 
@@ -141,7 +177,7 @@ def start_postgresql(stack: ExitStack, directory: Path, environment: Environment
     else:
         as_user = []
     ports = allocate_ports(environment.copy_count)
-    (relay_port,) = start_link(stack, directory, environment, ports[:1])
+    (relay_port,), link_pids = start_link(stack, directory, environment, ports[:1])
 
     def make_target(port: int) -> str:
         return f"host=127.0.0.1 port={port} user=bench dbname=postgres sslmode=verify-full sslrootcert={certificate}"
@@ -164,6 +200,7 @@ def start_postgresql(stack: ExitStack, directory: Path, environment: Environment
     standby_count = environment.copy_count - 1
     with (directory / "0" / "postgresql.conf").open("a") as config:
         config.write(f"{POSTGRESQL_SETTINGS}ssl_cert_file = '{certificate}'\nssl_key_file = '{key}'\n")
+        config.writelines(f"{line}\n" for line in environment.postgresql_settings)
     pids = [start_server(0, f"--synchronous_standby_names=FIRST {standby_count} (*)")]
     for index in range(1, environment.copy_count):
         backup = [
@@ -199,7 +236,8 @@ def start_postgresql(stack: ExitStack, directory: Path, environment: Environment
         for port in ports[1:]:
             run_sql(port, "checkpoint")
 
-    return Deployment([make_target(ports[0])], pids, recycle_wal_segments)
+    client_ports = [ports[0], relay_port] if environment.has_clients_at_both_sites else ports[:1]
+    return Deployment([make_target(port) for port in client_ports], pids, link_pids, recycle_wal_segments)
 
 
 ETCD_SETTINGS = """
@@ -213,7 +251,8 @@ def start_etcd(stack: ExitStack, directory: Path, environment: Environment) -> D
     certificate, key = create_certificate(directory)
     ports = allocate_ports(6)
     client_urls = [f"https://127.0.0.1:{port}" for port in ports[:3]]
-    peer_urls = [f"https://127.0.0.1:{port}" for port in start_link(stack, directory, environment, ports[3:])]
+    relay_ports, link_pids = start_link(stack, directory, environment, ports[3:])
+    peer_urls = [f"https://127.0.0.1:{port}" for port in relay_ports]
     pids = []
     for index in range(3):
         flags = {
@@ -251,7 +290,7 @@ def start_etcd(stack: ExitStack, directory: Path, environment: Environment) -> D
         raise BenchError("etcd has no leader")
 
     wait_until(find_leader, "etcd's election")
-    return Deployment([find_leader(), "--ca-file", str(certificate)], pids)
+    return Deployment([find_leader(), "--ca-file", str(certificate)], pids, link_pids)
 
 
 STARTERS = {"twinstore": start_twinstore, "postgresql": start_postgresql, "etcd": start_etcd}

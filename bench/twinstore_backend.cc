@@ -6,47 +6,73 @@ namespace twinstore {
 namespace {
 
 constexpr CallOptions kCallOptions{.timeout = kBenchCallTimeout};
-// For each thread. Without a low limit, a brief backlog starts thousands of TLS handshakes, which prolong it.
-const HttpClientOptions kHttpOptions{.max_connections_per_origin = 32};
+
+// Sends the requests for the other site's nodes through their relays, which add the link's delay.
+class RelayingHttpClient final : public HttpClient {
+ public:
+  RelayingHttpClient(std::unique_ptr<HttpClient> inner, const ClientConfig& config,
+                     std::map<std::string, std::string> relay_urls)
+      : inner_(std::move(inner)), relay_urls_(std::move(relay_urls)) {
+    if (config.home_site.empty()) return;
+    for (const std::string& url : config.sites.at(config.home_site)) relay_urls_.erase(url);
+  }
+
+  void send(const std::string& origin, HttpRequest request, Duration timeout,
+            Completion<HttpResponse> done) override {
+    const auto relay = relay_urls_.find(origin);
+    inner_->send(relay == relay_urls_.end() ? origin : relay->second, std::move(request), timeout,
+                 std::move(done));
+  }
+
+ private:
+  std::unique_ptr<HttpClient> inner_;
+  std::map<std::string, std::string> relay_urls_;
+};
 
 class TwinstoreBackend final : public Backend {
  public:
-  TwinstoreBackend(EventLoop& loop, std::shared_ptr<TlsContext> tls, ClientConfig config,
+  TwinstoreBackend(EventLoop& loop, std::shared_ptr<TlsContext> tls, const ClientConfig& config,
                    BackendOptions options)
       : options_(std::move(options)),
-        http_client_(make_http_client(loop, std::move(tls), kHttpOptions)),
-        client_(loop, *http_client_, std::move(config)) {}
+        http_client_(make_http_client(loop, std::move(tls),
+                                      {.max_connections_per_origin = options_.connections_per_thread}),
+                     config, options_.relay_urls),
+        client_(loop, http_client_, config) {}
 
-  void read_values(const std::vector<uint32_t>& keys, Completion<std::vector<std::string>> done) override {
+  void read_values(const std::vector<uint32_t>& keys, Completion<std::vector<BenchValue>> done) override {
     v1::GetRequest request;
     for (const uint32_t key : keys) request.add_keys(make_key(key));
     client_.get(request, kCallOptions, [done = std::move(done)](Result<v1::GetResponse> reply) {
       done(reply.map([](v1::GetResponse& response) {
-        std::vector<std::string> values;
+        std::vector<BenchValue> values;
         for (auto& record : *response.mutable_records())
-          values.push_back(std::move(*record.mutable_value()->mutable_data()));
+          values.push_back({std::move(*record.mutable_value()->mutable_data()), record.version()});
         return values;
       }));
     });
   }
 
-  void write_records(std::vector<BenchRecord> records, const LedgerUpdate& ledger,
-                     Completion<> done) override {
+  void write_records(BenchWrite write, Completion<> done) override {
     v1::CommitRequest request;
     request.set_transaction_id(client_.generate_transaction_id());
-    for (BenchRecord& record : records) {
+    const auto add_condition = [&](std::string key, uint64_t version) {
+      v1::Condition& condition = *request.add_conditions();
+      condition.set_key(std::move(key));
+      condition.set_version(version);
+    };
+    for (const BenchCondition& condition : write.conditions)
+      add_condition(make_key(condition.key), condition.version);
+    for (BenchRecord& record : write.records) {
       v1::Mutation& mutation = *request.add_mutations();
       mutation.set_key(make_key(record.key));
       mutation.mutable_put()->set_data(std::move(record.value));
     }
-    if (ledger.delta != 0) {
+    if (const LedgerUpdate& ledger = write.ledger; ledger.delta != 0) {
       v1::Mutation& mutation = *request.add_mutations();
       mutation.set_key(make_key("ledger"));
       if (ledger.expected) {
         mutation.mutable_put()->set_integer(ledger.expected->total + ledger.delta);
-        v1::Condition& condition = *request.add_conditions();
-        condition.set_key(mutation.key());
-        condition.set_version(ledger.expected->version);
+        add_condition(mutation.key(), ledger.expected->version);
       } else {
         mutation.mutable_add()->set_delta(ledger.delta);
       }
@@ -57,7 +83,7 @@ class TwinstoreBackend final : public Backend {
     }
     client_.commit(request, kCallOptions, [done = std::move(done)](const Result<v1::CommitResponse>& reply) {
       if (reply && reply->outcome() == v1::OUTCOME_CONDITION_FAILED)
-        return done(make_error(ErrorCode::kAborted, "the ledger has changed"));
+        return done(make_error(ErrorCode::kAborted, "a condition failed"));
       done(reply.and_then(check_two_site_commit));
     });
   }
@@ -75,11 +101,11 @@ class TwinstoreBackend final : public Backend {
 
  private:
   [[nodiscard]] std::string make_key(const auto& name) const {
-    return fmt::format("{}/bench/{}", options_.keyspace, name);
+    return fmt::format("{}/{}/{}", options_.keyspace, options_.key_prefix, name);
   }
 
   BackendOptions options_;
-  std::unique_ptr<HttpClient> http_client_;
+  RelayingHttpClient http_client_;
   Client client_;
 };
 

@@ -15,6 +15,12 @@ std::string make_payload_key(uint32_t key, uint64_t write_id) {
   return std::to_string(key).append(reinterpret_cast<const char*>(&write_id), sizeof(write_id));
 }
 
+uint64_t get_write_id(std::string_view value) {
+  uint64_t write_id = 0;
+  std::memcpy(&write_id, value.data(), sizeof(write_id));
+  return write_id;
+}
+
 }  // namespace
 
 ValueChecker::ValueChecker(uint32_t key_count, size_t value_bytes)
@@ -22,7 +28,8 @@ ValueChecker::ValueChecker(uint32_t key_count, size_t value_bytes)
       first_write_id_(uint64_t{std::random_device()()} << 31),
       next_write_id_(first_write_id_),
       write_ends_(kWriteRingSize),
-      freshness_bounds_(key_count) {}
+      freshness_bounds_(key_count),
+      replaced_write_ids_(key_count) {}
 
 uint64_t ValueChecker::begin_write() {
   const uint64_t write_id = next_write_id_++;
@@ -47,11 +54,15 @@ void ValueChecker::acknowledge_write(uint64_t write_id, const std::vector<uint32
 
 bool ValueChecker::is_valid_value(uint32_t key, std::string_view value, Time freshness_bound) const {
   if (value.size() != value_bytes_) return false;
-  uint64_t write_id = 0;
-  std::memcpy(&write_id, value.data(), sizeof(write_id));
+  const uint64_t write_id = get_write_id(value);
   if (!is_valid_payload(make_payload_key(key, write_id), value.substr(sizeof(write_id)))) return false;
   const bool is_own_write = write_id >= first_write_id_ && write_id < next_write_id_;
   return (is_own_write ? write_ends_[write_id % kWriteRingSize].load() : Time{}) >= freshness_bound;
+}
+
+bool ValueChecker::record_replacement(uint32_t key, std::string_view value) {
+  const uint64_t write_id = get_write_id(value);
+  return replaced_write_ids_[key].exchange(write_id) != write_id;
 }
 
 }  // namespace twinstore

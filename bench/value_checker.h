@@ -24,6 +24,9 @@ class ValueChecker {
   [[nodiscard]] Time get_freshness_bound(uint32_t key) const { return freshness_bounds_[key]; }
   // A value is stale if its write was acknowledged before `freshness_bound`: a later write replaced it.
   [[nodiscard]] bool is_valid_value(uint32_t key, std::string_view value, Time freshness_bound) const;
+  // Call when a write has committed on condition that `key` still held `value`. Returns false if the key's
+  // previous such write replaced the same value, so that one of the two ignored its condition.
+  [[nodiscard]] bool record_replacement(uint32_t key, std::string_view value);
 
  private:
   size_t value_bytes_;
@@ -34,6 +37,7 @@ class ValueChecker {
   // one.
   std::vector<std::atomic<Time>> write_ends_;
   std::vector<std::atomic<Time>> freshness_bounds_;
+  std::vector<std::atomic<uint64_t>> replaced_write_ids_;
 };
 
 }  // namespace twinstore

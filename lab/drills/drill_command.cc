@@ -29,6 +29,8 @@ void add_workload_options(CLI::App& command, WorkloadSpec& spec) {
           "--rate", [&](double rate) { counter_rate = lookup_rate = rate; },
           "Counter transactions per second, with as many lookups")
       ->default_str(fmt::to_string(counter_rate));
+  // Options are applied in the order of their definitions, so this one overrides --rate.
+  command.add_option("--lookup-rate", lookup_rate, "Lookups per second")->capture_default_str();
   command.add_option("--connections", spec.connection_count, "Service counters")->capture_default_str();
   command.add_flag("--shared-address", spec.has_shared_address,
                    "All clients dial from one address, as behind NAT");
@@ -137,7 +139,7 @@ void add_drill_command(CLI::App& app) {
        {define_site_failover_drill, define_chaos_drill, define_rebuild_storm_drill, define_resync_drill,
         define_overload_drill, define_deferred_work_drill, define_retry_storm_drill,
         define_report_totals_drill, define_slow_disk_drill, define_slow_node_drill, define_sick_site_drill,
-        define_silent_loss_drill, define_maintenance_drill})
+        define_silent_loss_drill, define_maintenance_drill, define_small_sites_drill})
     add_drill(*command, define_drill());
 }
 

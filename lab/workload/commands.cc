@@ -27,6 +27,8 @@ struct WorkloadArguments {
   std::optional<uint32_t> thread_count;
   std::optional<uint32_t> preload_mb;
   std::optional<double> misbehaving_fraction;
+  std::optional<double> lookup_skew;
+  std::string office_site;
   bool skips_check = false;
   bool prints_json = false;
 };
@@ -40,6 +42,8 @@ WorkloadSpec make_spec(const WorkloadArguments& arguments) {
   spec.connection_count = arguments.connection_count.value_or(spec.connection_count);
   spec.thread_count = arguments.thread_count.value_or(spec.thread_count);
   spec.misbehaving_fraction = arguments.misbehaving_fraction.value_or(spec.misbehaving_fraction);
+  spec.lookup_skew = arguments.lookup_skew.value_or(spec.lookup_skew);
+  spec.office_site = arguments.office_site;
   if (arguments.preload_mb) spec.preload_bytes = uint64_t{*arguments.preload_mb} * 1'000'000;
   spec.records_history = !arguments.skips_check;
   return spec;
@@ -145,6 +149,8 @@ void add_workload_command(CLI::App& app) {
   command.add_option("--preload-mb", arguments->preload_mb, "Megabytes of records to store first");
   command.add_option("--misbehaving-fraction", arguments->misbehaving_fraction,
                      "The share of arrivals that ignore Retry-After and reconnect for each attempt");
+  command.add_option("--lookup-skew", arguments->lookup_skew, "The Zipf exponent of the customers looked up");
+  command.add_option("--site", arguments->office_site, "Only this site's offices send, at the whole rate");
   auto* history_option =
       command.add_option("--history", arguments->history_path, "Write the history to this file")
           ->check(check_path_argument);

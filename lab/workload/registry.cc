@@ -78,7 +78,8 @@ RegistryGenerator::RegistryGenerator(const WorkloadSpec& spec, std::vector<std::
       sites_(std::move(sites)),
       stream_index_(stream_index),
       random_(XXH3_64bits_withSeed(&stream_index, sizeof(stream_index), spec.seed)),
-      kinds_(spec.mix.begin(), spec.mix.end()) {}
+      kinds_(spec.mix.begin(), spec.mix.end()),
+      lookup_ranks_(spec.customer_count / sites_.size(), spec.lookup_skew) {}
 
 std::string RegistryGenerator::make_key(std::string_view keyspace, std::string_view table,
                                         const auto& id) const {
@@ -191,7 +192,8 @@ std::vector<std::string> RegistryGenerator::plan_lookup(const Office& office) {
   if (!recent_keys_.empty() && draw_boolean(kRecentLookupFraction)) {
     return {recent_keys_[draw_integer(0, recent_keys_.size() - 1)]};
   }
-  const uint64_t customer = draw_customer(draw_site(office));
+  const uint32_t site = draw_site(office);
+  const uint64_t customer = lookup_ranks_.draw_index(random_) * sites_.size() + site;
   std::vector<std::string> keys(draw_integer(1, kCustomerTables.size()));
   for (size_t index = 0; index < keys.size(); ++index)
     keys[index] = make_customer_key(kCustomerTables[index], customer);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "lab/workload/spec.h"
+#include "lab/workload/zipf_distribution.h"
 #include "twinstore/v1/record.pb.h"
 
 namespace twinstore {
@@ -79,6 +80,7 @@ class RegistryGenerator {
   uint32_t stream_index_;
   std::mt19937_64 random_;
   std::discrete_distribution<int> kinds_;
+  ZipfDistribution lookup_ranks_;
   uint64_t serial_number_ = 0;
   // A ring of keys that recent transactions write. Lookups favour them, which exposes stale reads.
   std::vector<std::string> recent_keys_;

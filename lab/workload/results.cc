@@ -19,12 +19,6 @@ double get_goodput(const PhaseResults& phase, const ClassResults& results) {
   return phase.end > phase.start ? static_cast<double>(results.succeeded_count) / get_seconds(phase) : 0;
 }
 
-// JSON has no infinity.
-boost::json::value encode_percentile(const LatencyHistogram& latency, double fraction) {
-  const double milliseconds = latency.get_percentile_ms(fraction);
-  return std::isinf(milliseconds) ? boost::json::value() : boost::json::value(milliseconds);
-}
-
 }  // namespace
 
 void LatencyHistogram::record(Duration latency) {
@@ -58,6 +52,11 @@ double LatencyHistogram::get_percentile_ms(double fraction) const {
     if (count >= rank) return std::pow(kBucketRatio, index) / 1000;
   }
   return std::numeric_limits<double>::infinity();
+}
+
+boost::json::value encode_percentile(const LatencyHistogram& latency, double fraction) {
+  const double milliseconds = latency.get_percentile_ms(fraction);
+  return std::isinf(milliseconds) ? boost::json::value() : boost::json::value(milliseconds);
 }
 
 void ClassResults::merge(const ClassResults& other) {
@@ -128,8 +127,10 @@ std::string format_workload_results_json(const WorkloadResults& results) {
           {"p99_ms", encode_percentile(row.latency, 0.99)},
           {"max_ms", encode_percentile(row.latency, 1)}};
     }
-    phases.push_back(
-        {{"name", phase.name}, {"duration_s", get_seconds(phase)}, {"classes", std::move(classes)}});
+    phases.push_back({{"name", phase.name},
+                      {"start_s", std::chrono::duration<double>(phase.start).count()},
+                      {"duration_s", get_seconds(phase)},
+                      {"classes", std::move(classes)}});
   }
   return boost::json::serialize(boost::json::object{{"format_version", 1},
                                                     {"phases", std::move(phases)},

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <boost/json/fwd.hpp>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -25,6 +26,9 @@ class LatencyHistogram {
   std::vector<uint64_t> bucket_counts_;
   uint64_t sample_count_ = 0;
 };
+
+// In milliseconds. An infinite percentile is null, because JSON has no infinity.
+boost::json::value encode_percentile(const LatencyHistogram& latency, double fraction);
 
 // The arrivals of one class that were scheduled in one phase.
 struct ClassResults {

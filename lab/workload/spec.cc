@@ -31,6 +31,7 @@ std::map<std::string, Field> list_fields(WorkloadSpec& spec) {
       {"office_skew", {&spec.office_skew, 0, 4}},
       {"customer_count", {&spec.customer_count, 4, 1e9}},
       {"cross_site_fraction", {&spec.cross_site_fraction, 0, 1}},
+      {"lookup_skew", {&spec.lookup_skew, 0, 4}},
       {"photo_fraction", {&spec.photo_fraction, 0, 1}},
       {"min_photo_bytes", {&spec.min_photo_bytes, 100, kMaxValueBytes}},
       {"max_photo_bytes", {&spec.max_photo_bytes, static_cast<double>(spec.min_photo_bytes), kMaxValueBytes}},

@@ -49,6 +49,8 @@ struct WorkloadSpec {
   // Customers and vehicles that transactions draw from. A record that was not preloaded starts absent.
   uint32_t customer_count = 200000;
   double cross_site_fraction = 0.2;
+  // Lookups read a site's customer i with a weight of 1 / (i + 1)^lookup_skew.
+  double lookup_skew = 0;
 
   // Arrivals per second, by TrafficClass.
   std::array<double, kTrafficClassCount> rates = {2000, 2000, 0, 0};
@@ -77,6 +79,8 @@ struct WorkloadSpec {
   bool has_shared_address = false;
   // If not empty, every request names this office, as if all came from one.
   std::string office_name;
+  // If not empty, only the offices of this site send, and the rates are theirs.
+  std::string office_site;
   // Part of every key, so that runs on one cluster do not share records. Empty: a random one is chosen.
   std::string run_id;
   // A history takes about 1 KB of memory per counter transaction. read_back() requires it.

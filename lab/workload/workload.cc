@@ -56,9 +56,21 @@ class RegistryWorkload final : public Workload {
   }
 
   Result<> create_workers() {
+    const std::vector<std::string> sites = list_site_names(config_);
+    std::vector<Office> senders = make_offices(spec_, sites.size());
+    if (!spec_.office_site.empty()) {
+      std::erase_if(senders, [&](const Office& office) { return sites[office.site] != spec_.office_site; });
+      if (senders.size() < threads_.size()) {
+        return make_error(ErrorCode::kInvalidArgument, "site {} has {} offices; {} threads need one each",
+                          spec_.office_site, senders.size(), threads_.size());
+      }
+      double total_share = 0;
+      for (const Office& office : senders) total_share += office.share;
+      for (Office& office : senders) office.share /= total_share;
+    }
     std::vector<std::vector<Office>> offices(threads_.size());
-    for (const Office& office : make_offices(spec_, config_.sites.size()))
-      offices[office.index % offices.size()].push_back(office);
+    for (size_t index = 0; index < senders.size(); ++index)
+      offices[index % offices.size()].push_back(senders[index]);
     for (uint32_t index = 0; index < threads_.size(); ++index) {
       Result<std::shared_ptr<TlsContext>> tls;
       threads_[index].run_task([&] {

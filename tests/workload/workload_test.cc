@@ -158,5 +158,27 @@ TEST(BenchValueCheckerTest, RejectsOnlyValuesThatALaterWriteReplaced) {
   EXPECT_FALSE(checker.is_valid_value(3, "", {}));
 }
 
+TEST(BenchValueCheckerTest, RejectsTwoConditionalWritesThatReplacedOneValue) {
+  ValueChecker checker(10, 300);
+  const uint64_t write_id = checker.begin_write();
+  EXPECT_TRUE(checker.record_replacement(3, checker.make_value(3, write_id)));
+  EXPECT_TRUE(checker.record_replacement(4, checker.make_value(4, write_id)));
+  EXPECT_FALSE(checker.record_replacement(3, checker.make_value(3, write_id)));
+  EXPECT_TRUE(checker.record_replacement(3, checker.make_value(3, checker.begin_write())));
+}
+
+TEST(RegistryGeneratorTest, SkewsLookupsTowardTheFirstCustomers) {
+  const auto count_first_customer = [](double lookup_skew) {
+    RegistryGenerator generator({.cross_site_fraction = 0, .lookup_skew = lookup_skew}, kSites, 0);
+    int count = 0;
+    for (int index = 0; index < 10000; ++index)
+      count += generator.plan_lookup({})[0].ends_with("/customer/0");
+    return count;
+  };
+  // The weights of a site's 100,000 customers total 12.09.
+  EXPECT_NEAR(count_first_customer(1), 10000 * 0.99 / 12.09, 100);
+  EXPECT_LT(count_first_customer(0), 3);
+}
+
 }  // namespace
 }  // namespace twinstore
