@@ -1,7 +1,6 @@
 #include "common/token.h"
 
 #include <absl/strings/escaping.h>
-#include <openssl/evp.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 
@@ -17,10 +16,10 @@ std::string generate_random_hex(size_t byte_count) {
 
 std::string hash_token(std::string_view token) {
   std::string hash(SHA256_DIGEST_LENGTH, '\0');
-  // SHA256() would look the algorithm up at each call, which costs more than hashing a token.
-  static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  TWINSTORE_CHECK(EVP_Digest(token.data(), token.size(), reinterpret_cast<unsigned char*>(hash.data()),
-                             nullptr, kAlgorithm, nullptr) == 1);
+  // SHA256() and EVP_Digest() allocate a provider's context, which costs more than hashing a token.
+  SHA256_CTX context;
+  TWINSTORE_CHECK(SHA256_Init(&context) == 1 && SHA256_Update(&context, token.data(), token.size()) == 1 &&
+                  SHA256_Final(reinterpret_cast<unsigned char*>(hash.data()), &context) == 1);
   return hash;
 }
 

@@ -187,8 +187,11 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
           std::chrono::ceil<std::chrono::milliseconds>(call_->deadline - client_.loop_.now());
       if (remaining.count() < timeout_ms) value = std::to_string(std::max<int64_t>(remaining.count(), 1));
     }
-    std::string head =
-        fmt::format("{} {} HTTP/1.1\r\nhost: {}\r\n", request.method, request.target, origin_.authority);
+    std::string head;
+    // The stream appends a small body to the head.
+    head.reserve(512 + std::min<size_t>(request.body.size(), 4096));
+    head.append(request.method).append(" ").append(request.target);
+    head.append(" HTTP/1.1\r\nhost: ").append(origin_.authority).append("\r\n");
     append_http_fields(request.headers, request.body.size(), head);
     sent_bytes_before_call_ = stream_->get_sent_bytes();
     received_bytes_at_progress_ = stream_->get_received_bytes();

@@ -242,10 +242,11 @@ void HttpServerConnection::answer_request(std::string body, bool is_keep_alive) 
 void HttpServerConnection::write_response(HttpResponse response, bool is_keep_alive) {
   is_keep_alive = is_keep_alive && !server_.is_full;
   const bool has_body = parser_->message.method != "HEAD";
-  const auto reason = http::obsolete_reason(http::int_to_status(response.status));
   std::string head;
   head.reserve(256 + std::min<size_t>(response.body.size(), 4096));
-  fmt::format_to(std::back_inserter(head), "HTTP/1.1 {} {}\r\n", response.status, std::string_view(reason));
+  const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
+  head.append("HTTP/1.1 ").append(fmt::format_int(response.status).c_str()).append(" ");
+  head.append(reason).append("\r\n");
   if (!is_keep_alive) head += "connection: close\r\n";
   if (is_keep_alive && parser_->version < 11) head += "connection: keep-alive\r\n";
   append_http_fields(response.headers, response.body.size(), head);

@@ -31,6 +31,7 @@ class TlsContext {
   // Of the certificate that was loaded last, in seconds since 1970. The context must have one.
   [[nodiscard]] int64_t get_expiry_seconds() const;
   [[nodiscard]] ssl_ctx_st* get_native_handle() const { return context_.get(); }
+  [[nodiscard]] TlsRole get_role() const { return role_; }
 
  private:
   TlsContext(TlsRole role, TlsFiles files) : role_(role), files_(std::move(files)) {}

@@ -18,8 +18,6 @@
 namespace twinstore {
 namespace {
 
-using boost::system::error_code;
-
 constexpr Duration kLookupPollInterval = 2ms;
 constexpr size_t kRecordBytes = size_t{16} << 10;
 // One connection reads and writes at most this much per turn, so that it cannot delay the others.
@@ -40,12 +38,8 @@ void clear_openssl_errors() {
 
 }  // namespace
 
-TlsStream::TlsStream(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket, Observer& observer)
-    : handshake_queue_(queue),
-      loop_(queue.get_loop()),
-      socket_(std::move(socket)),
-      tls_(tls),
-      observer_(&observer) {}
+TlsStream::TlsStream(HandshakeQueue& queue, const TlsContext& tls, Observer& observer)
+    : handshake_queue_(queue), loop_(queue.get_loop()), tls_(tls), observer_(&observer) {}
 
 void TlsStream::create_ssl() {
   ssl_.reset(SSL_new(tls_.get_native_handle()), SSL_free);
@@ -81,7 +75,7 @@ int TlsStream::read_bio(BIO* bio, char* data, int size) {
   TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
   BIO_clear_retry_flags(bio);
   if (stream.read_budget_ > 0 && !stream.has_excess_key_updates_) {
-    const ssize_t byte_count = recv(stream.socket_.native_handle(), data, size, MSG_DONTWAIT);
+    const ssize_t byte_count = stream.socket_.receive({data, static_cast<size_t>(size)});
     // A short read has drained the socket, which saves the recv() that would return EAGAIN.
     stream.read_budget_ =
         byte_count < size ? 0 : stream.read_budget_ - std::min<size_t>(size, stream.read_budget_);
@@ -105,18 +99,17 @@ int TlsStream::write_bio(BIO* bio, const char* data, int size) {
 
 std::shared_ptr<TlsStream> TlsStream::accept(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket,
                                              Observer& observer) {
-  auto stream = std::make_shared<TlsStream>(queue, tls, std::move(socket), observer);
-  stream->start_socket();
+  auto stream = std::make_shared<TlsStream>(queue, tls, observer);
   stream->create_ssl();
   SSL_set_accept_state(stream->ssl_.get());
-  stream->queue_handshake();
+  if (const Result<> started = stream->start_socket(std::move(socket)); !started)
+    stream->loop_.post([stream, reason = started.error().message] { stream->fail_stream(reason); });
   return stream;
 }
 
 std::shared_ptr<TlsStream> TlsStream::dial(HandshakeQueue& queue, const TlsContext& tls, DialOptions options,
                                            Observer& observer) {
-  boost::asio::io_context& io = queue.get_loop().get_io_context();
-  auto stream = std::make_shared<TlsStream>(queue, tls, TcpSocket(io), observer);
+  auto stream = std::make_shared<TlsStream>(queue, tls, observer);
   stream->create_ssl();
   SSL* ssl = stream->ssl_.get();
   SSL_set_connect_state(ssl);
@@ -151,42 +144,45 @@ void TlsStream::connect_host(const Address& address, const std::string& local_ad
 void TlsStream::handle_connect(Result<TcpSocket> socket) {
   dialer_.reset();
   if (!socket) return fail_stream(socket.error().message);
-  socket_ = std::move(*socket);
-  start_socket();
-  queue_handshake();
+  if (const Result<> started = start_socket(std::move(*socket)); !started)
+    fail_stream(started.error().message);
 }
 
-void TlsStream::start_socket() {
-  const int descriptor = socket_.native_handle();
+Result<> TlsStream::start_socket(TcpSocket socket) {
+  if (!socket_.open(loop_.get_io_context(), std::move(socket)))
+    return make_error(ErrorCode::kUnavailable, "cannot watch the socket: {}", get_errno_message());
+  const int descriptor = socket_.get_descriptor();
   const int enabled = 1;
   setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
   // Keeps the backlog in this process, where get_unsent_bytes() sees it, instead of in the kernel.
   const int unsent_limit = kTurnBytes;
   setsockopt(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_limit, sizeof(unsent_limit));
   fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+  queue_handshake();
+  return {};
 }
 
 uint64_t TlsStream::get_acknowledged_bytes() {
   int queued_bytes = 0;
-  ioctl(socket_.native_handle(), TIOCOUTQ, &queued_bytes);
+  ioctl(socket_.get_descriptor(), TIOCOUTQ, &queued_bytes);
   return sent_bytes_ - std::min<uint64_t>(queued_bytes, sent_bytes_);
 }
 
 int TlsStream::count_unanswered_packets() {
   tcp_info info{};
   socklen_t size = sizeof(info);
-  getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  getsockopt(socket_.get_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
   return std::max(info.tcpi_retransmits, info.tcpi_probes);
 }
 
 void TlsStream::disable_keepalive() {
   const int disabled = 0;
-  setsockopt(socket_.native_handle(), SOL_SOCKET, SO_KEEPALIVE, &disabled, sizeof(disabled));
+  setsockopt(socket_.get_descriptor(), SOL_SOCKET, SO_KEEPALIVE, &disabled, sizeof(disabled));
 }
 
 void TlsStream::enable_keepalive(std::chrono::seconds interval, int probe_count) {
   const auto set_option = [this](int level, int name, int value) {
-    setsockopt(socket_.native_handle(), level, name, &value, sizeof(value));
+    setsockopt(socket_.get_descriptor(), level, name, &value, sizeof(value));
   };
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(interval.count()));
@@ -196,13 +192,10 @@ void TlsStream::enable_keepalive(std::chrono::seconds interval, int probe_count)
 
 void TlsStream::wait_readable() {
   is_reading_ = true;
-  socket_.async_wait(TcpSocket::wait_read, [self = shared_from_this()](const error_code& error) {
-    if (!self->observer_) return;
-    if (error) return self->fail_stream(error.message());
-    if (!self->is_established_) return self->queue_handshake();
-    self->queue_input();
-  });
+  socket_.wait_readable();
 }
+
+void TlsStream::handle_readable() { is_established_ ? queue_input() : queue_handshake(); }
 
 void TlsStream::queue_input() {
   is_input_queued_ = true;
@@ -234,13 +227,15 @@ void TlsStream::continue_handshake() {
   if (status != 1 && SSL_get_error(ssl_.get(), status) != SSL_ERROR_WANT_READ) {
     const std::string reason = describe_failure(status);
     // The alert tells the other end why.
-    send(socket_.native_handle(), ciphertext_.data(), ciphertext_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    std::ignore = socket_.send(ciphertext_);
     loop_.post([self = shared_from_this(), reason] { self->fail_stream(reason); });
     return;
   }
   is_established_ = status == 1;
   request_flush();
   if (!is_established_) return wait_readable();
+  keeps_buffers_ = tls_.get_role() == TlsRole::kPeer;
+  if (keeps_buffers_) SSL_clear_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
   // Until the observer knows of the handshake, it must not take the connection for idle.
   is_input_queued_ = true;
   loop_.post([self = shared_from_this()] {
@@ -298,7 +293,7 @@ void TlsStream::write(std::string data) {
 
 char* TlsStream::append_output(size_t size) {
   if (plaintext_.empty() || plaintext_.back().size() + size > kChunkBytes)
-    plaintext_.emplace_back().reserve(std::max(size, kInitialChunkBytes));
+    plaintext_.emplace_back(std::exchange(spare_chunk_, {})).reserve(std::max(size, kInitialChunkBytes));
   std::string& chunk = plaintext_.back();
   chunk.resize(chunk.size() + size);
   plaintext_bytes_ += size;
@@ -324,16 +319,29 @@ void TlsStream::queue_flush() {
 }
 
 void TlsStream::flush_output() {
-  if (!observer_ || !encrypt_output() || !send_ciphertext()) return;
+  if (!observer_ || !transmit_output()) return;
   is_flush_pending_ = !ciphertext_.empty() || (is_established_ && !plaintext_.empty());
   if (is_flush_pending_) {
-    socket_.async_wait(TcpSocket::wait_write, [self = shared_from_this()](const error_code& error) {
-      if (error) return self->fail_stream(error.message());
-      self->queue_flush();
-    });
+    socket_.wait_writable();
   } else if (is_established_) {
     observer_->handle_drain();
   }
+}
+
+// The kernel usually takes all of a small output, so the thread's streams encrypt those into one buffer.
+bool TlsStream::transmit_output() {
+  if (!ciphertext_.empty() || plaintext_bytes_ > kChunkBytes) {
+    const bool is_open = encrypt_output() && send_ciphertext();
+    if (ciphertext_.empty()) ciphertext_.shrink_to_fit();
+    return is_open;
+  }
+  thread_local std::string shared_buffer;
+  ciphertext_.swap(shared_buffer);
+  const bool is_open = encrypt_output() && send_ciphertext();
+  ciphertext_.swap(shared_buffer);
+  ciphertext_.assign(shared_buffer, std::exchange(ciphertext_offset_, 0));
+  shared_buffer.clear();
+  return is_open;
 }
 
 bool TlsStream::encrypt_output() {
@@ -352,6 +360,8 @@ bool TlsStream::encrypt_output() {
     plaintext_bytes_ -= size;
     plaintext_offset_ += size;
     if (plaintext_offset_ == chunk.size()) {
+      chunk.clear();
+      if (keeps_buffers_ && chunk.capacity() <= 2 * kChunkBytes) spare_chunk_.swap(chunk);
       std::string().swap(chunk);
       plaintext_offset_ = 0;
       ++plaintext_index_;
@@ -366,8 +376,7 @@ bool TlsStream::encrypt_output() {
 
 bool TlsStream::send_ciphertext() {
   if (ciphertext_.empty()) return true;
-  const ssize_t byte_count = send(socket_.native_handle(), ciphertext_.data() + ciphertext_offset_,
-                                  ciphertext_.size() - ciphertext_offset_, MSG_DONTWAIT | MSG_NOSIGNAL);
+  const ssize_t byte_count = socket_.send(std::string_view(ciphertext_).substr(ciphertext_offset_));
   if (byte_count < 0) {
     if (errno == EAGAIN || errno == EINTR) return true;
     fail_stream(get_errno_message());
@@ -376,7 +385,7 @@ bool TlsStream::send_ciphertext() {
   sent_bytes_ += byte_count;
   ciphertext_offset_ += byte_count;
   if (ciphertext_offset_ == ciphertext_.size()) {
-    std::string().swap(ciphertext_);
+    ciphertext_.clear();
     ciphertext_offset_ = 0;
   }
   return true;
@@ -401,8 +410,7 @@ void TlsStream::fail_stream(const std::string& reason) {
 void TlsStream::close() {
   observer_ = nullptr;
   dialer_.reset();
-  error_code ignored;
-  socket_.close(ignored);  // NOLINT(bugprone-unused-return-value): returns `ignored` again.
+  socket_.close();
 }
 
 std::optional<PeerId> TlsStream::get_peer_id() const {

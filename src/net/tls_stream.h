@@ -7,6 +7,7 @@
 #include "common/address.h"
 #include "common/ids.h"
 #include "net/handshake_queue.h"
+#include "net/polled_socket.h"
 #include "net/tls_context.h"
 
 struct ssl_st;
@@ -21,11 +22,11 @@ using TcpSocket = boost::asio::ip::tcp::socket;
 using TlsSession = std::shared_ptr<ssl_session_st>;
 
 // A TLS connection that drives OpenSSL directly on a non-blocking socket: one recv() per readiness event,
-// one send() per loop turn, and no buffers while idle (journal/decisions/network-transport.md).
+// one send() per loop turn, and no buffers while a client is idle (journal/decisions/network-transport.md).
 //
 // The observer is never called from inside a method of this class, and may call any of them. Its owner
 // calls close() before it destroys the observer, the TlsContext or the HandshakeQueue.
-class TlsStream : public std::enable_shared_from_this<TlsStream> {
+class TlsStream final : public std::enable_shared_from_this<TlsStream>, private PolledSocket::Observer {
  public:
   class Observer {
    public:
@@ -62,7 +63,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
                                            Observer& observer);
   static std::shared_ptr<TlsStream> dial(HandshakeQueue& queue, const TlsContext& tls, DialOptions options,
                                          Observer& observer);
-  TlsStream(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket, Observer& observer);
+  TlsStream(HandshakeQueue& queue, const TlsContext& tls, Observer& observer);
 
   // Output is sent in order at the end of the loop turn, once the handshake is complete.
   void write(std::string data);
@@ -108,7 +109,9 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   void count_key_update();
   void connect_host(const Address& address, const std::string& local_address);
   void handle_connect(Result<TcpSocket> socket);
-  void start_socket();
+  Result<> start_socket(TcpSocket socket);
+  void handle_readable() override;
+  void handle_writable() override { queue_flush(); }
   void wait_readable();
   void queue_handshake();
   void continue_handshake();
@@ -117,6 +120,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   void request_flush();
   void queue_flush();
   void flush_output();
+  bool transmit_output();
   bool encrypt_output();
   bool send_ciphertext();
   [[nodiscard]] std::string describe_failure(int status) const;
@@ -124,7 +128,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
 
   HandshakeQueue& handshake_queue_;
   EventLoop& loop_;
-  TcpSocket socket_;
+  PolledSocket socket_{*this};
   // Present while connecting.
   std::shared_ptr<TcpDialer> dialer_;
   const TlsContext& tls_;
@@ -137,6 +141,8 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   size_t plaintext_index_ = 0;
   size_t plaintext_offset_ = 0;
   size_t plaintext_bytes_ = 0;
+  // An empty chunk for reuse, if `keeps_buffers_`.
+  std::string spare_chunk_;
   std::string ciphertext_;
   size_t ciphertext_offset_ = 0;
 
@@ -150,6 +156,8 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   Time key_update_time_{};
   bool has_excess_key_updates_ = false;
   bool is_established_ = false;
+  // Peers are few and rarely idle, so each of their connections keeps up to 210 KiB.
+  bool keeps_buffers_ = false;
   Priority priority_ = Priority::kCounter;
   bool is_input_queued_ = false;
   bool is_reading_paused_ = false;
