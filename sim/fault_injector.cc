@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kObservationInterval = 500ms;
 constexpr size_t kMaxImageCount = 4;
 constexpr Duration kQuietPeriod = 700ms;
+constexpr Duration kMinDeadLogDuration = 1500ms;
 
 }  // namespace
 
@@ -32,6 +33,7 @@ FaultInjector::FaultInjector(Cluster& cluster, FaultOptions options)
                                       &Self::degrade_client_network,
                                       &Self::disturb_metadata,
                                       &Self::fail_disks,
+                                      &Self::stop_commit_log,
                                       &Self::fill_disks,
                                       &Self::hang_disks,
                                       &Self::slow_down_disks,
@@ -256,6 +258,46 @@ void FaultInjector::impair_disks(std::string_view name, const std::vector<DiskId
 }
 
 void FaultInjector::fail_disks() { impair_disks("failed", draw_disks(), &Disk::fail); }
+
+// The log stays dead for long enough to be excluded, and volumes lose their owners before and after that.
+void FaultInjector::stop_commit_log() {
+  const auto& [id, log] = random_.choose(cluster_.get_map().get_commit_logs());
+  const VolumeId log_id = id;
+  std::vector<DiskId> disks = {log.config().owner()};
+  std::optional<FaultId> fault;
+  // The members of one log are most of a small cluster, so it usually loses its messages instead.
+  if (random_.draw_chance(0.7)) {
+    const auto is_of_log = [log_id](const wire::PeerMessage& message) {
+      return message.append().volume() == log_id;
+    };
+    fault = cluster_.get_network().add_fault({.sources = cluster_.list_peers(),
+                                              .targets = cluster_.list_peers(),
+                                              .selector = is_of_log,
+                                              .loss_probability = 1});
+  } else {
+    for (const wire::Member& member : log.config().members()) disks.push_back(member.disk());
+  }
+  world_.trace("FAULT commit log {} stops with disks {}", log_id, disks);
+  for (const DiskId disk : disks) cluster_.get_disk(disk).fail();
+  const Duration duration =
+      random_.draw_duration(kMinDeadLogDuration, kMinDeadLogDuration + options_.max_duration);
+  world_.schedule(duration, lifetime_.bind([this, log_id, disks, fault] {
+    world_.trace("commit log {} may return", log_id);
+    if (fault) cluster_.get_network().remove_fault(*fault);
+    for (const DiskId disk : disks) cluster_.get_disk(disk).heal();
+  }));
+  for (int64_t count = random_.draw_integer(1, 4); count > 0; --count) {
+    world_.schedule(random_.draw_duration(kMinDeadLogDuration * 2 / 3, duration + kQuietPeriod),
+                    lifetime_.bind([this] { depose_owner(); }));
+  }
+}
+
+void FaultInjector::depose_owner() {
+  if (is_suspended_) return;
+  const DiskId owner = random_.choose(cluster_.get_map().get_volumes()).second.config().owner();
+  if (random_.draw_chance(0.5)) return impair_disks("failed", {owner}, &Disk::fail);
+  stop_peers({cluster_.get_disk(owner).get_machine().get_id()}, random_.draw_chance(0.5));
+}
 
 void FaultInjector::fill_disks() {
   const auto disks = draw_disks();

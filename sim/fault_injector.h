@@ -36,6 +36,8 @@ class FaultInjector {
   void schedule_fault();
   void inject_fault();
   void schedule_undo(Task undo);
+  // Makes a random volume lose its owner.
+  void depose_owner();
   void observe_redundancy();
 
   std::vector<PeerId> draw_peers();
@@ -62,6 +64,7 @@ class FaultInjector {
   void degrade_client_network();
   void disturb_metadata();
   void fail_disks();
+  void stop_commit_log();
   void fill_disks();
   void hang_disks();
   void slow_down_disks();

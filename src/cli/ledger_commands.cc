@@ -52,7 +52,7 @@ void print_commit_log_effects(const v1::GetStatusResponse& status, const v1::Vol
         log.id(), format_period(log.lost_start_micros(), log.lost_end_micros()));
   }
   if (unserved_logs.empty()) return;
-  fmt::print("\nNo volume can fail over or restart until these commit logs serve: {}\n",
+  fmt::print("\nA volume that is stopped or has undecided transactions waits for these commit logs: {}\n",
              fmt::join(unserved_logs, ", "));
 }
 

@@ -184,8 +184,8 @@ void add_commit_log_findings(const StatusEvidence& evidence, v1::GetStatusRespon
   };
   add_name_finding(
       status, "COMMIT_LOGS_NOT_SERVED", v1::HEALTH_CRITICAL,
-      "Commit logs that do not serve, so their transactions keep their locks and no volume can fail over or "
-      "restart",
+      "Commit logs that do not serve, so their transactions keep their locks, and a volume with such locks "
+      "cannot fail over or restart",
       evidence.active_controller == 0
           ? "Restore the controllers' quorum, or bring back the logs' nodes and disks. Restart no other node."
           : "Restart no node that runs. Bring back the disks that `twinstore volume show ID` names, in two "

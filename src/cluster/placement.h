@@ -13,8 +13,8 @@ namespace twinstore {
 
 using DiskList = absl::InlinedVector<DiskId, 6>;
 
-// Every takeover waits for every commit log, so they have this many copies in each site that can hold them,
-// whatever `copies_per_site` is.
+// Any commit log may hold any volume's latest writes, so they have this many copies in each site that can
+// hold them, whatever `copies_per_site` is. A site that holds a log alone has the other site's too.
 inline constexpr size_t kCommitLogCopiesPerSite = 2;
 
 // Where a disk is, and how much the map has put on it.
@@ -44,6 +44,9 @@ class Placement {
   explicit Placement(const ClusterMap& map);
 
   [[nodiscard]] const DiskSlot& get_slot(DiskId disk) const { return slots_[disk]; }
+  [[nodiscard]] int32_t get_node_log_count(DiskId disk) const {
+    return node_loads_[slots_[disk].node].log_count;
+  }
   [[nodiscard]] const std::vector<DiskId>& get_site_disks(SiteId site) const { return site_disks_[site]; }
 
   // Adds (`sign` 1) or removes (-1) the load of `config`.

@@ -206,19 +206,21 @@ class StatusBuilder {
     fill_volume(log, status, *status_.mutable_commit_log_summary());
     count_needed_copies(log, status);
     if (const wire::NodeInfo* node = map_.find_node(log.home_node())) status.set_home_node(node->name());
-    if (status.has_survivable_failure_count()) {
-      log_survivable_count_ = std::min(log_survivable_count_, status.survivable_failure_count());
-    } else {
-      has_unknown_log_ = true;
-    }
   }
 
-  // A volume's latest writes may be in any commit log.
+  // A volume's latest writes may be in any commit log that it has not excluded.
   void limit_survivable_failures(v1::VolumeStatus& volume) const {
-    if (log_survivable_count_ <= volume.survivable_failure_count()) {
-      volume.set_survivable_failure_count(log_survivable_count_);
+    const wire::DiskReport* report = find_disk_report(map_.get_volume(volume.id()).config().owner());
+    bool has_unknown_log = false;
+    for (const v1::VolumeStatus& log : status_.commit_logs()) {
+      if (has_excluded_log(report, volume.id(), log.id())) continue;
+      if (!log.has_survivable_failure_count()) {
+        has_unknown_log = true;
+      } else if (log.survivable_failure_count() <= volume.survivable_failure_count()) {
+        volume.set_survivable_failure_count(log.survivable_failure_count());
+      }
     }
-    if (has_unknown_log_ && volume.survivable_failure_count() > 0) volume.clear_survivable_failure_count();
+    if (has_unknown_log && volume.survivable_failure_count() > 0) volume.clear_survivable_failure_count();
   }
 
   void fill_volume(const wire::VolumeInfo& volume, v1::VolumeStatus& status,
@@ -463,9 +465,6 @@ class StatusBuilder {
   std::map<NodeId, NodeTotals> node_totals_;
   // By disk name. The keys point into `map_` and `status_`.
   std::map<std::string_view, NeededCopies> needed_copies_;
-  // The lowest among the commit logs that have one.
-  uint32_t log_survivable_count_ = UINT32_MAX;
-  bool has_unknown_log_ = false;
   std::set<DiskId> up_disks_;
   // The others.
   std::map<DiskId, v1::DiskStatus*> missing_disks_;
@@ -495,6 +494,11 @@ v1::ComponentState get_reported_state(const wire::DiskReport& report, Incarnatio
   if (!is_working) return v1::COMPONENT_STATE_DOWN;
   return report.evidence_age_us() < kMaxEvidenceAgeMicros ? v1::COMPONENT_STATE_UP
                                                           : v1::COMPONENT_STATE_UNKNOWN;
+}
+
+bool has_excluded_log(const wire::DiskReport* report, VolumeId volume, VolumeId log) {
+  return report != nullptr && std::ranges::binary_search(report->excluded_logs(), log) &&
+         std::ranges::binary_search(report->excluding_volumes(), volume);
 }
 
 v1::ListEventsResponse list_events(const ClusterMap& map, bool is_map_unconfirmed,

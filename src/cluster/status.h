@@ -56,6 +56,9 @@ inline auto list_all_volumes(const v1::GetStatusResponse& status) {
 // Whether the disk of `report` works in `incarnation`.
 v1::ComponentState get_reported_state(const wire::DiskReport& report, Incarnation incarnation);
 
+// Whether `volume` can change its owner without `log`. `report` is that of its owner's disk, or null.
+bool has_excluded_log(const wire::DiskReport* report, VolumeId volume, VolumeId log);
+
 v1::ListEventsResponse list_events(const ClusterMap& map, bool is_map_unconfirmed,
                                    const v1::ListEventsRequest& request);
 

@@ -387,7 +387,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
     } else {
       evidence.describe_volume(
           fmt::format("MAY LOSE DATA; unless its partial copies add up, {} until `volume accept-loss`",
-                      is_commit_log(id) ? "no volume can fail over or restart" : "it stays unavailable"),
+                      is_commit_log(id) ? "its transactions keep their locks" : "it stays unavailable"),
           change.response);
       losing_volumes.insert(id);
     }
@@ -425,7 +425,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
     if (auto added = add_salvage(map, view, *volume, evidence, request.disk(), change); !added)
       return tl::unexpected(added.error());
   }
-  // No volume opens before every commit log serves.
+  // No salvaged volume opens before every commit log serves.
   for (const auto& [id, log] : map.get_commit_logs()) {
     const CopyEvidence evidence(map, view, placement, log);
     if (ids.contains(id) || evidence.has_in_sync_member() || evidence.is_covered(CopyState::kWorking))

@@ -45,7 +45,10 @@ class MemberSelector {
       const bool is_owner = copy.disk == volume.config().owner();
       // A site that failed node by node leaves more stale copies than it needs. Empty, they differ only in
       // load.
-      const int32_t load = copy.is_member || copy.has_data() ? 0 : get_slot(copy.disk).replica_count;
+      const int32_t volume_load = copy.is_member || copy.has_data() ? 0 : get_slot(copy.disk).replica_count;
+      // After a site outage, a log gives up its extra copies on the nodes that have the most.
+      const int32_t load =
+          is_log() && copy.is_in_sync ? context.placement.get_node_log_count(copy.disk) : volume_load;
       return std::tuple(!copy.is_in_sync, !is_usable(copy), is_recovering ? staleness : 0, !is_owner,
                         !copy.has_data(), copy.copy_start_epoch, !copy.is_member, copy.is_log_only, staleness,
                         load, copy.disk);
@@ -166,6 +169,25 @@ class MemberSelector {
       // Commits wait only for the members of commit logs.
       if (is_log() && !is_recovering_ && context_.view.is_on_trial(site)) continue;
       select_site(site, is_log() ? kCommitLogCopiesPerSite : copies_per_site_);
+    }
+    if (is_log() && !members_.empty() && (count_site_members(0) == 0 || count_site_members(1) == 0))
+      add_outage_copies(get_slot(members_.front().disk).site);
+  }
+
+  // With only two copies of each commit log, two nodes that fail together often take one with them (L15).
+  // Commits wait for every member, so a disk that is slow or about to leave takes none of these.
+  void add_outage_copies(SiteId site) {
+    const auto needs_copy = [&] { return members_.size() < 2 * kCommitLogCopiesPerSite; };
+    for (const Copy& copy : copies_) {
+      if (needs_copy() && get_slot(copy.disk).site == site && is_in_service(copy.disk) &&
+          !is_slow(copy.disk) && !is_draining(copy.disk) &&
+          context_.placement.is_independent(copy.disk, get_disks(members_)))
+        members_.push_back(copy);
+    }
+    while (needs_copy() && may_add_new_disk(site)) {
+      const DiskId disk = choose_new_disk(site, get_disks(members_));
+      if (disk == 0) return;
+      members_.push_back({.disk = disk});
     }
   }
 

@@ -224,12 +224,6 @@ std::vector<VolumeId> list_deferred_failbacks(const ClusterMap& map, const Clust
   return volumes;
 }
 
-bool is_serving(const ClusterView& view, const wire::VolumeInfo& volume) {
-  const wire::VolumeConfig& config = volume.config();
-  return config.owner() != 0 && volume.activated_epoch() >= config.owner_since_epoch() &&
-         view.disks[config.owner()].condition >= DiskCondition::kSuspect;
-}
-
 void add_volume_events(const ClusterView& view, const wire::VolumeInfo& before, const wire::VolumeInfo& after,
                        const wire::VolumeReport* report, EventBatch& events) {
   const std::string name = std::to_string(after.id());
@@ -283,18 +277,14 @@ wire::MapUpdate plan_revision(const ClusterMap& map, const ClusterView& view, co
     context.trial_join_budget = view.is_trial_paused ? 0 : 1 + map.get_volumes().size() / kTrialStepCount;
     context.deferred_failbacks = list_deferred_failbacks(map, view);
   }
-  bool are_logs_serving = true;
   bool was_degraded = false;
   bool is_degraded = false;
   for (const auto& [id, volume] : map.get_all_volumes()) {
-    // A new owner waits for every commit log, and the logs come first.
-    if (!is_commit_log(id) && !are_logs_serving) context.owner_move_budget = 0;
     const auto entry = reports.find(id);
     const wire::VolumeReport* report = entry == reports.end() ? nullptr : entry->second;
     std::optional<wire::VolumeInfo> row = plan_volume(context, volume, report);
     was_degraded |= volume.degraded_since_seconds() != 0;
     is_degraded |= (row ? *row : volume).degraded_since_seconds() != 0;
-    if (is_commit_log(id)) are_logs_serving &= is_serving(view, row ? *row : volume);
     if (!row) continue;
     add_volume_events(view, volume, *row, report, events);
     *update.add_volumes() = std::move(*row);

@@ -6,6 +6,7 @@
 #include "cluster/disk_history.h"
 #include "cluster/generation.h"
 #include "cluster/outvoted_copy.h"
+#include "cluster/status.h"
 #include "controller/member_evidence.h"
 #include "controller/member_selection.h"
 #include "controller/volume_size.h"
@@ -111,6 +112,23 @@ SiteId get_owner_site(const PlanContext& context, VolumeId volume) {
   return rank(1) > rank(0) ? 1 : 0;
 }
 
+// Whether a new owner of `volume` would wait for one of `logs` (L13).
+bool awaits_any_log(const PlanContext& context, const wire::VolumeInfo& volume,
+                    const std::vector<VolumeId>& logs) {
+  const wire::DiskReport* report = context.view.disks[volume.config().owner()].report;
+  return !is_commit_log(volume.id()) &&
+         !std::ranges::all_of(logs, std::bind_front(has_excluded_log, report, volume.id()));
+}
+
+void record_log_service(PlanContext& context, const wire::VolumeInfo& log) {
+  const wire::VolumeConfig& config = log.config();
+  if (config.owner() != 0 && log.activated_epoch() >= config.owner_since_epoch() &&
+      is_reachable(context, config.owner()))
+    return;
+  context.unserved_logs.push_back(log.id());
+  if (list_working_in_sync_disks(context.view, log).empty()) context.dead_logs.push_back(log.id());
+}
+
 DiskId choose_owner(PlanContext& context, const wire::VolumeInfo& volume, const CopyList& members) {
   const auto current = std::ranges::find_if(
       members, [&](const Copy& copy) { return copy.is_member && copy.disk == volume.config().owner(); });
@@ -137,6 +155,8 @@ DiskId choose_owner(PlanContext& context, const wire::VolumeInfo& volume, const 
     return !is_recovered && best.last_full_epoch > current->last_full_epoch ? best.disk : current->disk;
   }
   if (is_mismatched(volume, current->disk) && !is_mismatched(volume, best.disk)) return best.disk;
+  // A slow owner, or one in an impaired site, serves better than one that cannot open.
+  if (awaits_any_log(context, volume, context.dead_logs)) return current->disk;
   if (best.disk == current->disk || (is_slow(*current) && !is_slow(best))) return best.disk;
 
   const SiteId current_site = get_slot(*current).site;
@@ -151,7 +171,8 @@ DiskId choose_owner(PlanContext& context, const wire::VolumeInfo& volume, const 
                                 : 2 * get_slot(*current).owned_count > 3 * get_slot(best).owned_count + 4;
   const bool is_settled =
       volume.activated_epoch() == volume.config().epoch() && context.view.disks[best.disk].is_stable;
-  if (context.owner_move_budget == 0 || !is_settled || !(is_toward_site || is_misplaced))
+  if (context.owner_move_budget == 0 || !is_settled || !(is_toward_site || is_misplaced) ||
+      awaits_any_log(context, volume, context.unserved_logs))
     return current->disk;
   --context.owner_move_budget;
   return best.disk;
@@ -368,6 +389,7 @@ std::optional<wire::VolumeInfo> plan_volume(PlanContext& context, const wire::Vo
                                                       : 0);
   }
   record_former_copies(context, volume, row, is_degraded);
+  if (is_commit_log(volume.id())) record_log_service(context, row.get());
   return row.take_change();
 }
 

@@ -29,6 +29,10 @@ struct PlanContext {
   std::vector<VolumeId> deferred_failbacks{};
   // How many more volumes may gain members in the site on trial.
   size_t trial_join_budget = 0;
+  // The commit logs that do not serve in this revision, and those of them that have no working in-sync copy.
+  // Logs are planned before the volumes.
+  std::vector<VolumeId> unserved_logs{};
+  std::vector<VolumeId> dead_logs{};
   // Includes the changes planned so far.
   SpaceLedger space{map, view};
 };

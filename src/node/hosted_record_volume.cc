@@ -34,7 +34,9 @@ void HostedRecordVolume::handle_ownership(Mirror* mirror) {
   if (mirror == nullptr) return;
   owner_ = std::make_unique<VolumeOwner>(get_node(), services_.clock, services_.outbox,
                                          get_replication().get_replica(), *mirror, get_state(),
-                                         [this] { retry_waiting_messages(); });
+                                         services_.dead_logs, [this] { retry_waiting_messages(); });
+  const wire::VolumeInfo& volume = get_node().map.get_volume(owner_->get_context().volume);
+  services_.barrier.skip_logs(volume.id(), get_excluded_logs(volume, get_state().get_log_exclusion()));
   take_over_if_ready();
   if (!owner_->is_open()) retry_waiting_messages();
 }
@@ -66,6 +68,15 @@ OwnerContext* HostedRecordVolume::find_owner_context() {
   if (is_serving()) return &owner_->get_context();
   ReadOnlyOwner* owner = find_read_only_owner();
   return owner == nullptr ? nullptr : &owner->get_context();
+}
+
+void HostedRecordVolume::report_exclusion(wire::NodeReport& report) {
+  if (!owner_ || !owner_->has_excluded_dead_logs()) return;
+  const auto disk = std::ranges::find(*report.mutable_disks(), get_disk(), &wire::DiskReport::id);
+  TWINSTORE_CHECK(disk != report.mutable_disks()->end());
+  const std::vector<VolumeId>& logs = services_.dead_logs.get_dead_logs();
+  disk->mutable_excluded_logs()->Assign(logs.begin(), logs.end());
+  disk->add_excluding_volumes(owner_->get_context().volume);
 }
 
 bool HostedRecordVolume::try_fill_gap(const GapEnd& end) {

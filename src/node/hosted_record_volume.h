@@ -15,11 +15,12 @@ namespace twinstore {
 // What the record volumes of one node share.
 struct RecordVolumeServices {
   RecordVolumeServices(const NodeContext& node, HybridClock& clock)
-      : clock(clock), outbox(node), barrier(node, clock), snapshot_leases(node.runtime) {}
+      : clock(clock), outbox(node), barrier(node, clock), dead_logs(node), snapshot_leases(node.runtime) {}
 
   HybridClock& clock;
   AppliedOutbox outbox;
   TakeoverBarrier barrier;
+  DeadLogDetector dead_logs;
   SnapshotLeases snapshot_leases;
   ScratchVolumeIds scratch_ids;
 };
@@ -40,6 +41,8 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   void tick() override;
 
   [[nodiscard]] uint32_t get_blocked_count() const { return owner_ ? owner_->get_blocked_count() : 0; }
+  // Adds this volume to its disk's `excluding_volumes`, if it is one. Call in the order of the volumes.
+  void report_exclusion(wire::NodeReport& report);
   // Null unless it serves, or reads before its takeover.
   [[nodiscard]] OwnerContext* find_owner_context();
   // Reads a snapshot; any copy that has it may answer.

@@ -327,6 +327,7 @@ void VolumeHost::sweep_copies() {
 }
 
 void VolumeHost::tick() {
+  services_.dead_logs.tick();
   if (ticks_.is_sweep_due()) {
     sweep_copies();
   } else {
@@ -388,6 +389,11 @@ void VolumeHost::fill_report(wire::NodeReport& report) {
     wire::BlockedVolume& blocked = *report.add_blocked_volumes();
     blocked.set_id(get_volume(*copy));
     blocked.set_transaction_count(blocked_count);
+  }
+  if (services_.dead_logs.get_dead_logs().empty()) return;
+  for (const auto& [key, copy] : all_copies_) {
+    if (HostedRecordVolume* records = as_record_volume(key.first, copy.get()))
+      records->report_exclusion(report);
   }
 }
 

@@ -25,6 +25,7 @@ class Attempt final : public LockRequest {
   void handle_decision(wire::Decision& decision);
   void tick(Time now);
 
+  [[nodiscard]] VolumeId get_log() const { return lock_.log(); }
   // Whether it has voted with a timestamp up to `timestamp`.
   [[nodiscard]] bool has_voted_by(Timestamp timestamp) const {
     return timestamp_ != 0 && timestamp_ <= timestamp;

@@ -18,7 +18,8 @@ enum class CommandKind : uint8_t {
   kRecord,
   kRelease,
   // A VolumeCheckpoint with the applied records only. It changes nothing.
-  kAppliedRecords
+  kAppliedRecords,
+  kLogExclusion
 };
 
 inline void append_command(std::string& commands, CommandKind kind,

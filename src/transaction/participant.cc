@@ -52,6 +52,10 @@ bool Participant::has_undecided(Timestamp timestamp) const {
                              [&](const auto& entry) { return entry.second->has_voted_by(timestamp); });
 }
 
+bool Participant::has_attempt_of(VolumeId log) const {
+  return std::ranges::any_of(attempts_, [&](const auto& entry) { return entry.second->get_log() == log; });
+}
+
 void Participant::tick(Time now) {
   remove_finished_attempts();
   blocked_count_ = 0;

@@ -7,7 +7,7 @@
 namespace twinstore {
 
 // An owner's side of the commit protocol: its attempts in progress. A vote needs no lease, because a commit
-// log appends it only while the voter is the owner in its map, and a successor waits for every commit log.
+// log appends it only while the voter is the owner in its map, and a successor asks that log first.
 class Participant final : private Attempt::Listener {
  public:
   Participant(OwnerContext& owner, CommitWriter& writer) : owner_(owner), writer_(writer) {}
@@ -19,6 +19,8 @@ class Participant final : private Attempt::Listener {
 
   // Whether an attempt that voted with a timestamp up to `timestamp` is not yet aborted or logged.
   [[nodiscard]] bool has_undecided(Timestamp timestamp) const;
+  // Whether an attempt that `log` decides may yet vote or write.
+  [[nodiscard]] bool has_attempt_of(VolumeId log) const;
   // As of the last tick; see Attempt::is_blocked().
   [[nodiscard]] uint32_t get_blocked_count() const { return blocked_count_; }
 

@@ -1,9 +1,11 @@
 #include "transaction/read_only_owner.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/stored_message.h"
 #include "replication/entry_body.h"
+#include "transaction/log_excluder.h"
 #include "transaction/pending_write_index.h"
 
 namespace twinstore {
@@ -23,14 +25,21 @@ ReadOnlyOwner::ReadOnlyOwner(const NodeContext& node, HybridClock& clock, Applie
       can_serve_(replica.get_applied().index >= replica.get_consistent_index() &&
                  state.get_format2_attempts().get_prepares().empty()),
       collection_id_(node.runtime.generate_random()) {
+  // The last one holds even if it is uncommitted: its owner gave those logs no vote from then on (X2), and
+  // any later owner that served has entries here.
+  wire::LogExclusion exclusion = state.get_log_exclusion();
   for (const LogEntry& entry : replica.get_unapplied()) {
     visit_commands(decode_entry_body(*entry.payload).command,
                    [&](CommandKind kind, std::string_view message) {
                      can_serve_ = can_serve_ && kind != CommandKind::kFormat2Prepare;
                      if (kind == CommandKind::kCommit)
                        add_unapplied_commit(parse_stored<wire::Commit>(message));
+                     if (kind == CommandKind::kLogExclusion)
+                       exclusion = parse_stored<wire::LogExclusion>(message);
                    });
   }
+  std::ranges::copy(get_excluded_logs(node.map.get_volume(owner_.volume), exclusion),
+                    std::back_inserter(excluded_logs_));
   owner_.confirm_records = [this](std::function<void(bool)> done) {
     confirm_keys({hash_volume(owner_.volume)}, [done = std::move(done)](Confirmation confirmation) {
       done(confirmation == Confirmation::kCurrent);
@@ -107,9 +116,12 @@ void ReadOnlyOwner::confirm_keys(std::vector<uint64_t> key_hashes, std::function
 }
 
 void ReadOnlyOwner::start_read(uint64_t call_id, PendingRead read) {
-  PendingRead& pending = reads_[call_id] = std::move(read);
-  for (const auto& [log, info] : owner_.node.map.get_commit_logs()) pending.logs.insert(log);
-  send_requests(call_id, pending);
+  std::ranges::set_difference(std::views::keys(owner_.node.map.get_commit_logs()), excluded_logs_,
+                              std::inserter(read.logs, read.logs.end()));
+  if (!excluded_logs_.empty()) TWINSTORE_PROBE("read.skip_excluded_log");
+  if (read.logs.empty())
+    return call_id == collection_id_ ? finish_collection() : read.done(read.confirmation);
+  send_requests(call_id, reads_[call_id] = std::move(read));
 }
 
 void ReadOnlyOwner::send_requests(uint64_t call_id, PendingRead& read) const {

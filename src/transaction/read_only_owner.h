@@ -13,7 +13,7 @@ namespace twinstore {
 // Serves reads while a new owner's takeover cannot finish. It starts by collecting the records that the
 // commit logs know to be committed. With those and its unapplied entries, its records are current for each
 // key that no further record of a commit log writes. A log may later recover a record that its present owner
-// lacks, so every read asks the logs again (L17).
+// lacks, so every read asks the logs again (L17), except those that the volume has excluded.
 //
 // Destroy it before the takeover begins, when the volume's row in the map changes, and once is_outdated().
 class ReadOnlyOwner {
@@ -69,6 +69,8 @@ class ReadOnlyOwner {
   CommitReplay replay_{owner_.records, std::bind_front(&ReadOnlyOwner::add_collected_commit, this)};
   // The commit log and the timestamp of each of `unapplied_commits_`.
   std::set<std::pair<VolumeId, Timestamp>> unapplied_records_;
+  // Ascending.
+  std::vector<VolumeId> excluded_logs_;
   // False if the applied records are inexact, or transactions of disk format 2 may be undecided.
   bool can_serve_;
   // The call that collects the committed records. The other calls wait until those are in `owner_`.

@@ -1,9 +1,23 @@
 #include "transaction/takeover_barrier.h"
 
+#include <algorithm>
+#include <ranges>
+
+#include "common/check.h"
+
 namespace twinstore {
 
 void TakeoverBarrier::add_volume(VolumeId volume, Callback done) {
-  next_round_.volumes[volume] = {get_tenure(context_.map, volume), std::move(done), {}};
+  next_round_.volumes[volume] = {get_tenure(context_.map, volume), std::move(done), {}, {}};
+}
+
+void TakeoverBarrier::skip_logs(VolumeId volume, std::span<const VolumeId> logs) {
+  const auto set_skipped_logs = [&](Round& round) {
+    if (const auto takeover = round.volumes.find(volume); takeover != round.volumes.end())
+      takeover->second.skipped_logs.assign(logs.begin(), logs.end());
+  };
+  set_skipped_logs(next_round_);
+  for (auto& [call_id, round] : rounds_) set_skipped_logs(round);
 }
 
 void TakeoverBarrier::send_request(uint64_t call_id, const Round& round, VolumeId log,
@@ -27,23 +41,25 @@ void TakeoverBarrier::handle_reply(wire::BarrierReply& reply) {
     if (const auto takeover = round.volumes.find(reply.volumes(index)); takeover != round.volumes.end())
       takeover->second.commits.push_back(std::move(*reply.mutable_commits(index)));
   }
-  if (round.logs.empty()) finish_round(std::move(rounds_.extract(entry).mapped()));
+  finish_takeovers(round);
 }
 
-void TakeoverBarrier::remove_ended_tenures(Round& round) const {
-  std::erase_if(round.volumes, [&](const auto& entry) {
-    return entry.second.tenure != get_tenure(context_.map, entry.first);
-  });
-}
-
-void TakeoverBarrier::finish_round(Round round) const {
-  remove_ended_tenures(round);
-  for (auto& [volume, takeover] : round.volumes) takeover.done(std::move(takeover.commits));
+void TakeoverBarrier::finish_takeovers(Round& round) const {
+  for (auto next = round.volumes.begin(); next != round.volumes.end();) {
+    const auto entry = next++;
+    if (entry->second.tenure != get_tenure(context_.map, entry->first)) {
+      round.volumes.erase(entry);
+    } else if (std::ranges::includes(entry->second.skipped_logs, std::views::keys(round.logs))) {
+      if (!round.logs.empty()) TWINSTORE_PROBE("takeover.skip_excluded_log");
+      Takeover takeover = std::move(round.volumes.extract(entry).mapped());
+      takeover.done(std::move(takeover.commits));
+    }
+  }
 }
 
 void TakeoverBarrier::tick() {
   const Time now = context_.runtime.now();
-  for (auto& [call_id, round] : rounds_) remove_ended_tenures(round);
+  for (auto& [call_id, round] : rounds_) finish_takeovers(round);
   std::erase_if(rounds_, [](const auto& entry) { return entry.second.volumes.empty(); });
   for (auto& [call_id, round] : rounds_) {
     for (auto& [log, call] : round.logs) {
@@ -56,8 +72,7 @@ void TakeoverBarrier::tick() {
   const uint64_t call_id = ++next_call_id_;
   for (const auto& [log, info] : context_.map.get_commit_logs())
     send_request(call_id, round, log, round.logs[log]);
-  if (round.logs.empty()) return finish_round(std::move(round));
-  rounds_.emplace(call_id, std::move(round));
+  finish_takeovers(rounds_.emplace(call_id, std::move(round)).first->second);
 }
 
 }  // namespace twinstore

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "transaction/attempt_id.h"
 #include "transaction/hybrid_clock.h"
@@ -21,6 +22,9 @@ class TakeoverBarrier {
 
   // The map names this node as the owner. `done` never runs inline, nor after the volume's tenure has ended.
   void add_volume(VolumeId volume, Callback done);
+  // The start of the owner's epoch has committed, and the volume then excluded `logs`, which are ascending.
+  // It does not wait for their replies (X3).
+  void skip_logs(VolumeId volume, std::span<const VolumeId> logs);
   void handle_reply(wire::BarrierReply& reply);
   // Also call after a map change.
   void tick();
@@ -30,6 +34,7 @@ class TakeoverBarrier {
     Tenure tenure{};
     Callback done;
     std::vector<wire::Commit> commits;
+    std::vector<VolumeId> skipped_logs;
   };
 
   struct Round {
@@ -39,8 +44,8 @@ class TakeoverBarrier {
   };
 
   void send_request(uint64_t call_id, const Round& round, VolumeId log, OwnerCall& call) const;
-  void remove_ended_tenures(Round& round) const;
-  void finish_round(Round round) const;
+  // Removes the volumes that wait for no further reply, and runs their callbacks.
+  void finish_takeovers(Round& round) const;
 
   const NodeContext& context_;
   HybridClock& clock_;

@@ -3,8 +3,11 @@
 namespace twinstore {
 
 VolumeOwner::VolumeOwner(const NodeContext& node, HybridClock& clock, AppliedOutbox& outbox, Replica& replica,
-                         Mirror& mirror, VolumeState& state, Task on_open)
-    : context_(node, clock, outbox, replica, mirror, state), on_open_(std::move(on_open)) {
+                         Mirror& mirror, VolumeState& state, DeadLogDetector& dead_logs, Task retry_messages)
+    : context_(node, clock, outbox, replica, mirror, state),
+      retry_messages_(std::move(retry_messages)),
+      excluder_(context_, participant_, dead_logs, retry_messages_) {
+  context_.snapshots.set_close_condition(std::bind_front(&LogExcluder::try_secure_timestamp, &excluder_));
   context_.locks.set_add_ordering([this](std::string_view key) {
     return scan_server_.has_unclosed_snapshot() || context_.snapshots.has_unclosed_snapshot(key);
   });
@@ -23,7 +26,7 @@ void VolumeOwner::replay_if_ready() {
   for (const wire::Commit& commit : commits) writer_.report_if_applied(commit.log(), commit.timestamp());
   replay_.start(context_.state.select_missing_commits(std::move(commits)), [this] {
     is_open_ = true;
-    on_open_();
+    retry_messages_();
   });
 }
 
@@ -33,7 +36,7 @@ bool VolumeOwner::handle_message(NodeId sender, wire::PeerMessage& message) {
   } else if (message.has_format2_answer()) {
     settler_.handle_answer(message.format2_answer());
     replay_if_ready();
-  } else if (is_open_) {
+  } else if (is_open_ && (!message.has_lock() || excluder_.admit_lock(message.lock()))) {
     dispatch_message(sender, message);
     handle_commit();
   } else {
@@ -43,6 +46,7 @@ bool VolumeOwner::handle_message(NodeId sender, wire::PeerMessage& message) {
 }
 
 void VolumeOwner::handle_commit() {
+  excluder_.handle_commit();
   scan_server_.advance_steps();
   context_.snapshots.advance();
 }
@@ -67,6 +71,8 @@ void VolumeOwner::dispatch_message(NodeId sender, wire::PeerMessage& message) {
 void VolumeOwner::tick() {
   const Time now = context_.node.runtime.now();
   participant_.tick(now);
+  excluder_.handle_commit();
+  if (is_open_) excluder_.propose_change();
   read_server_.tick(now);
   if (context_.records.take_unresolved_sum_flag()) {
     // An abort is not logged, so only a closed timestamp tells the change feed that the sum is final.

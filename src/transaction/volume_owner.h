@@ -1,6 +1,7 @@
 #pragma once
 
 #include "transaction/commit_replay.h"
+#include "transaction/log_excluder.h"
 #include "transaction/participant.h"
 #include "transaction/read_server.h"
 #include "transaction/snapshot/scan_server.h"
@@ -12,20 +13,21 @@ namespace twinstore {
 // the transactions that earlier owners locked for and did not log.
 class VolumeOwner {
  public:
-  // `on_open` runs once, and never within the constructor.
+  // `retry_messages` runs when a message that had to wait may be handled, and never within the constructor.
   VolumeOwner(const NodeContext& node, HybridClock& clock, AppliedOutbox& outbox, Replica& replica,
-              Mirror& mirror, VolumeState& state, Task on_open);
+              Mirror& mirror, VolumeState& state, DeadLogDetector& dead_logs, Task retry_messages);
 
   // Call once, with the result of the takeover barrier.
   void take_over(std::vector<wire::Commit> unreleased_commits);
   [[nodiscard]] bool is_open() const { return is_open_; }
 
-  // Returns false, and leaves `message` unchanged, if it must wait until the owner is open.
+  // Returns false, and leaves `message` unchanged, if it must wait.
   bool handle_message(NodeId sender, wire::PeerMessage& message);
   // Call after the mirror may have committed entries.
   void handle_commit();
   void tick();
   [[nodiscard]] uint32_t get_blocked_count() const { return participant_.get_blocked_count(); }
+  [[nodiscard]] bool has_excluded_dead_logs() const { return excluder_.has_excluded_dead_logs(); }
   [[nodiscard]] bool is_stalled() const { return writer_.is_stalled(); }
   [[nodiscard]] OwnerContext& get_context() { return context_; }
 
@@ -42,7 +44,8 @@ class VolumeOwner {
   Format2Settler settler_{context_};
   // From take_over() until their replay starts.
   std::optional<std::vector<wire::Commit>> unreleased_commits_;
-  const Task on_open_;
+  const Task retry_messages_;
+  LogExcluder excluder_;
   bool is_open_ = false;
 };
 

@@ -17,6 +17,9 @@ void VolumeState::apply(std::string_view command, CellBuffer& cells) {
     if (kind == CommandKind::kAppliedRecords) return;
     if (kind == CommandKind::kSnapshotStep) {
       apply_snapshot_step(parse_stored<wire::SnapshotStep>(message), cells);
+    } else if (kind == CommandKind::kLogExclusion) {
+      log_exclusion_ = parse_stored<wire::LogExclusion>(message);
+      max_timestamp_ = std::max(max_timestamp_, log_exclusion_.timestamp());
     } else if (kind != CommandKind::kCommit) {
       if (const auto commit = format2_.apply_command(kind, message)) apply_commit(*commit, cells);
       max_timestamp_ = std::max(max_timestamp_, format2_.get_timestamp());
@@ -72,6 +75,7 @@ std::string VolumeState::save() const {
   checkpoint.set_max_timestamp(max_timestamp_);
   checkpoint.set_later_commit_offset(max_timestamp_ - min_later_timestamp_);
   applied_.save(checkpoint);
+  if (log_exclusion_.epoch() != 0) *checkpoint.mutable_log_exclusion() = log_exclusion_;
   format2_.save(checkpoint);
   return checkpoint.SerializeAsString();
 }
@@ -99,6 +103,7 @@ void VolumeState::restore(const std::string& state) {
   min_later_timestamp_ =
       checkpoint.has_later_commit_offset() ? max_timestamp_ - checkpoint.later_commit_offset() : 0;
   applied_.restore(checkpoint);
+  log_exclusion_ = checkpoint.log_exclusion();
   format2_ = Format2Attempts(checkpoint);
 }
 

@@ -54,6 +54,8 @@ class VolumeState final : public StateMachine {
   }
   // Those that are not applied, in an order in which they can be.
   [[nodiscard]] std::vector<wire::Commit> select_missing_commits(std::vector<wire::Commit> commits) const;
+  // The latest one; see get_excluded_logs().
+  [[nodiscard]] const wire::LogExclusion& get_log_exclusion() const { return log_exclusion_; }
   [[nodiscard]] const Format2Attempts& get_format2_attempts() const { return format2_; }
   // Every later vote has a higher timestamp.
   [[nodiscard]] Timestamp get_max_timestamp() const { return max_timestamp_; }
@@ -62,6 +64,7 @@ class VolumeState final : public StateMachine {
   void apply_snapshot_step(const wire::SnapshotStep& step, CellBuffer& cells);
 
   AppliedRecords applied_;
+  wire::LogExclusion log_exclusion_;
   Format2Attempts format2_;
   Timestamp max_timestamp_ = 0;
   Timestamp min_later_timestamp_ = 0;

@@ -177,22 +177,5 @@ TEST_F(CommitLogTakeover, L13BarrierRunsBeforeTheNewOwnerHasStartedItsEpoch) {
   EXPECT_GE(*request_count, std::ssize(get_cluster().get_map().get_commit_logs()));
 }
 
-TEST_F(CommitLogTakeover, L13NoVolumeMovesWhileACommitLogDoesNotServe) {
-  const DiskId owner = get_owner();
-  // The drain gives this log a new owner, whose epoch start does not commit.
-  const FaultId commits = hold_commits(find_coordinator());
-  v1::SetDrainingRequest request;
-  request.set_site("north");
-  request.set_is_draining(true);
-  get_cluster().add_client(kSouth).call_admin<v1::ChangeResponse>(
-      "SetDraining", request, {},
-      [](const auto& response) { EXPECT_TRUE(response) << response.error().message; });
-  run_for(5s);
-  EXPECT_EQ(get_owner(), owner);
-  EXPECT_TRUE(get_scenario().get(kKey, 100ms));
-  get_network().remove_fault(commits);
-  EXPECT_TRUE(wait_until([&] { return get_owner() != owner; }));
-}
-
 }  // namespace
 }  // namespace twinstore::sim

@@ -1,6 +1,8 @@
 // South is lost for good while North holds an old copy, a gap, and the writes since its return.
 #include <gtest/gtest.h>
 
+#include "node/node.h"
+#include "replication/fetch_server.h"
 #include "sim/requests.h"
 #include "sim/scenario.h"
 #include "tests/sim/decision_selector.h"
@@ -118,13 +120,25 @@ class SalvageTest : public testing::TestWithParam<uint64_t> {
     return retry_call<v1::CommitResponse>([&](auto done) { other_client.commit(request, {}, done); });
   }
 
+  // A commit log's fetch that waited for its timeout would keep a fetch slot from the volumes (L15).
+  void refuse_fetch(const wire::Fetch& fetch) {
+    world.schedule(1ms, [this, fetch] {
+      if (!cluster.get_disk(fetch.target_disk()).is_open()) return;
+      wire::PeerMessage reply = make_fetch_reply(fetch, wire::FetchReply::STATUS_UNAVAILABLE);
+      cluster.get_node(fetch.target_disk()).handle_message(fetch.source_disk(), reply);
+    });
+  }
+
   // No volume closes its gap. A snapshot stops within the keys that only the gap writes.
   FaultId limit_resynchronization(bool repairs_commit_logs) {
     const auto is_dropped = [this, repairs_commit_logs](const wire::PeerMessage& message) {
       const std::string& key = message.fetch().snapshot().start_key();
       const size_t separator = key.find('/');
       const bool is_beyond_limit = separator != std::string::npos && key.substr(separator + 1) > "15";
-      if (is_commit_log(message.fetch().volume())) return !repairs_commit_logs;
+      if (is_commit_log(message.fetch().volume())) {
+        if (!repairs_commit_logs) refuse_fetch(message.fetch());
+        return !repairs_commit_logs;
+      }
       if (!message.has_fetch() || (needs_snapshots() && !is_beyond_limit)) return false;
       stopped_volumes.insert(message.fetch().volume());
       return true;
@@ -188,8 +202,7 @@ TEST_P(SalvageTest, KeepsEveryWriteThatAWorkingDiskHolds) {
   write_keys("gap", kKeyCount / 4);
   world.run_for(3s);
 
-  // Logs that never finish would keep the fetch slots from the volumes' snapshots (L15).
-  const FaultId resynchronization = limit_resynchronization(do_commit_logs_catch_up() || needs_snapshots());
+  const FaultId resynchronization = limit_resynchronization(do_commit_logs_catch_up());
   for (const NodeId node : cluster.list_nodes(kNorth)) cluster.start(node);
   scenario.require_progress(kFailoverTimeout, v1::DURABILITY_TWO_SITES);
   const uint64_t gap_end_micros = client.get_runtime().get_wall_micros();

@@ -124,7 +124,8 @@ void OwnerSnapshotSet::advance_snapshot(Snapshot& snapshot) {
     if (!snapshot.closes_itself) return std::exchange(snapshot.done, nullptr)(snapshot.timestamp);
     start_close(snapshot, snapshot.timestamp);
   }
-  if (snapshot.stage == Stage::kClosing && snapshot.writers.are_all_released()) {
+  if (snapshot.stage == Stage::kClosing && snapshot.writers.are_all_released() &&
+      (snapshot.closes_itself || may_close_(snapshot.timestamp))) {
     snapshot.stage = Stage::kOpen;
     snapshot.writers = {};
     set_expiry(snapshot, Group::kFirstPage, kSnapshotLease);

@@ -30,6 +30,8 @@ class OwnerSnapshotSet {
   void close(SnapshotId id, Timestamp timestamp, StepCallback done);
   // Pins and closes a snapshot of this volume alone. `done` receives its instance.
   void open(SnapshotId id, const std::string& start_key, const std::string& end_key, StepCallback done);
+  // close() finishes only once `condition` accepts the snapshot's timestamp. advance() asks it again.
+  void set_close_condition(std::function<bool(Timestamp)> condition) { may_close_ = std::move(condition); }
   void set_lease(SnapshotId id, Duration duration);
   // Null unless the snapshot is open.
   [[nodiscard]] RecordSnapshot* find_records(SnapshotId id, uint64_t instance);
@@ -94,6 +96,7 @@ class OwnerSnapshotSet {
   HybridClock& clock_;
   const LockTable& locks_;
   const RecordView& records_;
+  std::function<bool(Timestamp)> may_close_ = [](Timestamp) { return true; };
   std::map<SnapshotId, Snapshot> snapshots_;
   Timestamp max_commit_timestamp_ = 0;
   // Each read token holds one reference.
