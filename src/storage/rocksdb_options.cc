@@ -16,6 +16,7 @@
 #include "storage/encoding.h"
 #include "storage/range_tombstones.h"
 #include "storage/record_counts.h"
+#include "storage/resident_indexes.h"
 
 namespace twinstore {
 namespace {
@@ -227,15 +228,18 @@ rocksdb::Options create_rocksdb_options(const std::string& directory, const Cell
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = options.block_cache;
   table.checksum = rocksdb::kXXH3;
-  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  // Indexes and filters take under 2 bytes per record, which is what lets them stay in memory.
+  table.block_size = 8 * kKibibyte;
+  table.index_block_restart_interval = 16;
+  // One absent key in 250 matches a table. A lookup searches about ten.
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(12));
   table.cache_index_and_filter_blocks = true;
   // A whole index or filter is hundreds of KiB. Once they outgrow the cache, every read would load them
-  // (journal/measurements/other-paths.md). Only the index of the partitions stays in memory.
+  // (journal/measurements/other-paths.md).
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = true;
-  table.pin_top_level_index_and_filter = true;
-  table.pin_l0_filter_and_index_blocks_in_cache = true;
-  result.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  table.metadata_block_size = 8 * kKibibyte;
+  result.table_factory = create_pinning_table_factory(table);
   return result;
 }
 

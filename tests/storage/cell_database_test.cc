@@ -48,6 +48,14 @@ class CellDatabaseTest : public testing::Test {
     ASSERT_EQ(list_cell_files(database_).size(), 3);
   }
 
+  // Tables that are opened while the result exists load their index partitions on demand.
+  std::shared_ptr<void> fill_pinned_share() {
+    rocksdb::Cache::Handle* handle = nullptr;
+    const auto cache = options_.block_cache;
+    EXPECT_TRUE(cache->Insert("filler", nullptr, cache->GetCapacity() / 2, nullptr, &handle).ok());
+    return {handle, [cache](auto* entry) { cache->Release(entry, true); }};
+  }
+
   // Closes the database.
   void damage_first_block_of_second_table() {
     const std::string path = list_cell_files(database_).at(1).path;
@@ -82,6 +90,7 @@ class CellDatabaseTest : public testing::Test {
 TEST_F(CellDatabaseTest, CacheOnlyReadDoesNotWaitForAnUncachedIndex) {
   constexpr int kKeyCount = 60'000;
   const std::string key = make_key(kKeyCount / 2);
+  const auto filler = fill_pinned_share();
   write_cells(0, kKeyCount, 100);
   ASSERT_TRUE(database_.flush());
   ASSERT_TRUE(database_.compact_range(get_space_range(kCellKeyTag, kSpace)));
@@ -351,6 +360,10 @@ TEST_F(CellDatabaseTest, DamagedIndexPartitionFailsScanAndCompaction) {
   // The index partitions precede the few small blocks that end the table.
   flip_bit(file.path, file.size - 3000);
   options_.block_cache->EraseUnRefEntries();
+  const Result<> opened = database_.open(CellOpenMode::kExisting);
+  EXPECT_TRUE(!opened && opened.error().code == ErrorCode::kDataLoss);
+  database_.close();
+  const auto filler = fill_pinned_share();
   ASSERT_TRUE(database_.open(CellOpenMode::kExisting));
   EXPECT_FALSE(scan_cells());
   EXPECT_FALSE(database_.compact_range(get_space_range(kCellKeyTag, kSpace)));
