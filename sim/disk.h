@@ -11,6 +11,8 @@ namespace twinstore::sim {
 struct DiskOptions {
   Duration sync_latency = 500us;
   Duration read_latency = 100us;
+  // The disk serves one read of a cell at a time, and each takes this long beyond `read_latency`.
+  Duration read_service_time{};
   // How long a read below counter priority waits in the queue first.
   Duration background_read_delay{};
   // How long the export of a snapshot chunk takes beyond an ordinary read.

@@ -14,6 +14,8 @@ namespace {
 
 // Just below the controller's planning interval, so that outcomes expire after about 5 s.
 constexpr Duration kShortHour = 180ms;
+// Lower seeds replay as they did before disks could have a backlog of reads.
+constexpr uint64_t kFirstSerialReadSeed = 4'000'000;
 
 ClusterOptions draw_cluster_options(Random& random) {
   ClusterOptions options{.seed = random.generate(),
@@ -129,6 +131,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
     options.timestamp_sample_interval = kShortHour;
     options.disk.drops_expired_cells = true;
   }
+  if (seed >= kFirstSerialReadSeed && seed % 7 == 0) options.disk.read_service_time = 10ms;
   Scenario scenario(options);
   Cluster& cluster = scenario.get_cluster();
   World& world = scenario.get_world();

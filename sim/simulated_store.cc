@@ -308,7 +308,12 @@ void SimulatedStore::read(CellSpace space, std::string key, WorkClass work_class
     return run_io(options_.background_read_delay,
                   [this, space, key, done] { read(space, key, WorkClass::kCounter, done); });
   }
-  run_read([this, space, key = std::move(key)] { return read_cell(space, key); }, std::move(done));
+  Task start = [this, space, key = std::move(key), done = std::move(done)] {
+    run_read([this, space, key] { return read_cell(space, key); }, done);
+  };
+  if (options_.read_service_time == 0ns) return start();
+  read_service_end_ = std::max(read_service_end_, world_.now()) + options_.read_service_time;
+  world_.schedule_on(disk_.machine_, read_service_end_ - world_.now(), lifetime_.bind(std::move(start)));
 }
 
 bool SimulatedStore::try_read_head(CellSpace space, std::string_view key, std::optional<CellHead>& head) {

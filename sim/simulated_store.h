@@ -105,6 +105,8 @@ class SimulatedStore final : public DiskStore {
   Duration transfer_time_{};
   std::optional<Time> probe_start_time_;
   Time evidence_time_;
+  // When the disk has served the reads of cells so far.
+  Time read_service_end_{};
   // Removals that are not durable yet, by volume.
   std::map<VolumeId, int> log_removal_counts_;
   std::map<VolumeId, int> cell_removal_counts_;

@@ -40,6 +40,8 @@ class CellBuffer {
     }
   }
 
+  // Returns false if the answer needs I/O.
+  bool try_read(std::string_view key, CellValue& value);
   // Null unless the key has a write that the store does not show yet.
   [[nodiscard]] const CellValue* find_recent_write(std::string_view key) const;
 
@@ -72,7 +74,6 @@ class CellBuffer {
     CancellationToken cancellation;
   };
 
-  bool try_read(std::string_view key, CellValue& value);
   bool try_read_head(std::string_view key, std::optional<CellHead>& head);
 
   void enqueue_read(WorkClass work_class, WaitingRead read);

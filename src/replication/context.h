@@ -8,6 +8,7 @@
 #include "replication/in_flight_messages.h"
 #include "replication/lease_table.h"
 #include "replication/pacing/resync_pacer.h"
+#include "replication/read_backlog.h"
 #include "storage/disk_store.h"
 
 namespace twinstore {
@@ -64,6 +65,7 @@ struct LocalDisk {
   DiskId id;
   Incarnation incarnation;
   DiskStore& store;
+  std::shared_ptr<ReadBacklog> read_backlog = std::make_shared<ReadBacklog>();
 };
 
 }  // namespace twinstore

@@ -43,7 +43,7 @@ void ReadServer::advance_read(PendingRead& read) {
   if (std::exchange(read.is_advancing, true)) return;
   wire::ReadReply& reply = *read.message.mutable_read_reply();
   while (read.active_count < kMaxActiveKeyCount && reply.records_size() < read.request.keys_size() &&
-         read.bytes <= kMaxRequestBytes && !read.is_refused) {
+         read.bytes <= kMaxRequestBytes && !read.is_refused && !read.is_disk_busy) {
     KeyRead& key = read.keys.emplace_back(*this, read, reply.records_size());
     reply.add_records();
     ++read.active_count;
@@ -112,23 +112,40 @@ void ReadServer::read_key(KeyRead& key) {
 
 void ReadServer::read_record(KeyRead& key, WorkClass work_class) {
   PendingRead& read = key.read;
-  owner_.records.read(read.request.keys(key.index), work_class,
-                      read.lifetime.bind([this, &key, &read](v1::Record record) {
-                        // Without the lock, an integer may lack an add below its version (C8). It is cached
-                        // now.
-                        if (record.value().has_integer() && !key.keeps_lock) {
-                          key.is_reread = true;
-                          return lock_key(key);
-                        }
-                        read.bytes += record.value().text().size() + record.value().data().size();
-                        read.is_refused = read.is_refused || !read.memory.try_resize(read.bytes);
-                        if (!read.is_refused)
-                          *read.message.mutable_read_reply()->mutable_records(key.index) = std::move(record);
-                        owner_.locks.release(key);
-                        --read.active_count;
-                        advance_read(read);
-                      }),
-                      read.lifetime.make_token());
+  const std::string& name = read.request.keys(key.index);
+  const bool is_counter = work_class == WorkClass::kCounter;
+  if (is_counter && owner_.read_backlog.is_too_long(read.expiry - owner_.node.runtime.now()) &&
+      owner_.records.needs_disk_read(name)) {
+    TWINSTORE_PROBE("read.refuse_for_disk_backlog");
+    read.is_disk_busy = true;
+    return finish_key(key);
+  }
+  const CancellationToken cancellation = read.lifetime.make_token();
+  const int call_count = key.callback_count;
+  owner_.records.read(name, work_class, read.lifetime.bind([this, &key, &read](v1::Record record) {
+    ++key.callback_count;
+    if (key.backlog_entry) key.backlog_entry->record_completion(owner_.node.runtime.now());
+    key.backlog_entry.reset();
+    // Without the lock, an integer may lack an add below its version (C8). It is cached now.
+    if (record.value().has_integer() && !key.keeps_lock) {
+      key.is_reread = true;
+      return lock_key(key);
+    }
+    read.bytes += record.value().text().size() + record.value().data().size();
+    read.is_refused = read.is_refused || !read.memory.try_resize(read.bytes);
+    if (!read.is_refused) *read.message.mutable_read_reply()->mutable_records(key.index) = std::move(record);
+    finish_key(key);
+  }),
+                      cancellation);
+  // An inline callback may have erased `read`.
+  if (is_counter && !cancellation.is_cancelled() && key.callback_count == call_count)
+    key.backlog_entry.emplace(owner_.read_backlog, owner_.node.runtime.now());
+}
+
+void ReadServer::finish_key(KeyRead& key) {
+  owner_.locks.release(key);
+  --key.read.active_count;
+  advance_read(key.read);
 }
 
 bool ReadServer::try_reply(PendingRead& read) {
@@ -157,11 +174,12 @@ bool ReadServer::try_reply(PendingRead& read) {
                                 read.bytes);
   if (is_bulk_lane(lane) && owner_.node.transport.get_queued_bytes(coordinator, lane) > kMaxQueuedBulkBytes)
     read.is_refused = true;
-  if (read.bytes > kMaxRequestBytes || read.is_refused) {
+  if (read.bytes > kMaxRequestBytes || read.is_refused || read.is_disk_busy) {
     lane = Lane::kData;
     reply.clear_records();
     reply.set_is_too_large(read.bytes > kMaxRequestBytes);
     reply.set_is_busy(read.is_refused);
+    reply.set_is_disk_busy(read.is_disk_busy);
   }
   owner_.node.in_flight.send_once(make_reply_id(read.id), lane, std::move(read.message));
   return true;

@@ -36,6 +36,9 @@ class ReadServer {
     bool is_reread = false;
     // Set while it waits for its lock below the priority of counters.
     std::optional<Time> promotion_time;
+    // Set while a counter's read waits for the disk.
+    std::optional<ReadBacklog::Entry> backlog_entry;
+    int callback_count = 0;
   };
 
   struct PendingRead {
@@ -54,6 +57,7 @@ class ReadServer {
     MemoryBudget::Reservation memory;
     // The records did not fit in the node's memory budget.
     bool is_refused = false;
+    bool is_disk_busy = false;
     bool are_sums_final = true;
     Lifetime lifetime;
   };
@@ -62,6 +66,7 @@ class ReadServer {
   void lock_key(KeyRead& key);
   void read_key(KeyRead& key);
   void read_record(KeyRead& key, WorkClass work_class);
+  void finish_key(KeyRead& key);
   // Lets overdue keys wait in the order of a counter's read. It may finish and erase `read`.
   void promote_keys(PendingRead& read, Time now);
   // Starts further keys, and replies once none is left.

@@ -32,6 +32,11 @@ class RecordView {
     }
   }
 
+  [[nodiscard]] bool needs_disk_read(std::string_view key) const {
+    CellValue cell;
+    return !unapplied_.contains(key) && !cells_.try_read(key, cell);
+  }
+
   // The size of the value that read() would copy inline from a write that the store does not show yet, or 0.
   [[nodiscard]] size_t get_recent_write_bytes(std::string_view key) const;
 

@@ -1,0 +1,50 @@
+#include "replication/read_backlog.h"
+
+#include <gtest/gtest.h>
+
+#include <list>
+
+namespace twinstore {
+namespace {
+
+class ReadBacklogUnitTest : public testing::Test {
+ protected:
+  void add_reads(int count) {
+    for (int index = 0; index < count; ++index) entries.emplace_back(*backlog, now);
+  }
+  void finish_reads(int count, Duration interval) {
+    for (int index = 0; index < count; ++index) {
+      entries.front().record_completion(now += interval);
+      entries.pop_front();
+    }
+  }
+
+  std::shared_ptr<ReadBacklog> backlog = std::make_shared<ReadBacklog>();
+  std::list<ReadBacklog::Entry> entries;
+  Time now{};
+};
+
+TEST_F(ReadBacklogUnitTest, LimitFollowsTheRemainingTimeUpToAMaximum) {
+  add_reads(90);
+  finish_reads(40, 10ms);
+  EXPECT_TRUE(backlog->is_too_long(1s));
+  EXPECT_FALSE(backlog->is_too_long(2s));
+  add_reads(20);
+  EXPECT_TRUE(backlog->is_too_long(1min));
+  entries.clear();
+  EXPECT_FALSE(backlog->is_too_long(-1s));
+}
+
+TEST_F(ReadBacklogUnitTest, NeitherAPauseNorIdleTimeMakesAFastDiskSlow) {
+  for (int count = 0; count < 40; ++count) {
+    now += 1s;
+    add_reads(1);
+    finish_reads(1, 100us);
+  }
+  add_reads(2000);
+  finish_reads(1, 1s);
+  EXPECT_FALSE(backlog->is_too_long(2s));
+}
+
+}  // namespace
+}  // namespace twinstore
