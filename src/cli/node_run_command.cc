@@ -6,10 +6,12 @@
 #include "cli/path_argument.h"
 #include "common/cpu_affinity.h"
 #include "common/files.h"
+#include "common/memory_limit.h"
 #include "net/http_server.h"
 #include "net/node_fault_injector.h"
 #include "net/process_host.h"
 #include "node/node.h"
+#include "node/node_memory.h"
 #include "storage/directory_opener.h"
 
 namespace twinstore {
@@ -28,9 +30,12 @@ struct NodeArguments {
 
 StorageOptions make_storage_options(const ProcessConfig& config, const NodeSpec& node, DiskMode mode) {
   const StorageSpec& storage = config.topology.storage;
+  const NodeMemory memory = size_node_memory(config.topology, node, read_memory_limit());
+  spdlog::info("the cache has {} MiB, and the write buffers {} MiB", memory.cache_bytes >> 20,
+               memory.write_buffer_bytes >> 20);
   StorageOptions options{.mode = mode,
-                         .block_cache_bytes = storage.cache_bytes,
-                         .write_buffer_bytes = storage.write_buffer_bytes,
+                         .block_cache_bytes = memory.cache_bytes,
+                         .write_buffer_bytes = memory.write_buffer_bytes,
                          .capacity_bytes = storage.capacity_bytes,
                          .log_retention_bytes = storage.log_retention_bytes,
                          .scrub_interval = config.topology.settings.values.scrub_interval};
@@ -41,7 +46,10 @@ StorageOptions make_storage_options(const ProcessConfig& config, const NodeSpec&
 NodeOptions make_node_options(const Topology& topology, const NodeSpec& node) {
   NodeOptions options{
       .id = node.id, .file_settings = topology.settings, .has_own_read_log = !topology.read_log_path.empty()};
-  for (const DiskSpec& disk : node.disks) options.disks.push_back(disk.id);
+  for (const DiskSpec& disk : node.disks) {
+    options.disks.push_back(disk.id);
+    if (disk.is_commit_log_disk) options.commit_log_disks.insert(disk.id);
+  }
   for (const ControllerSpec& controller : topology.controllers) options.controllers.push_back(controller.id);
   return options;
 }

@@ -331,6 +331,28 @@ void add_slow_node_finding(const ClusterMap& map, const StatusEvidence& evidence
       names);
 }
 
+void add_index_finding(const ClusterMap& map, const StatusEvidence& evidence, v1::GetStatusResponse& status) {
+  std::vector<std::string> names;
+  uint64_t max_needed_bytes = 0;
+  for (const auto& [id, report] : evidence.node_reports) {
+    uint64_t needed_bytes = 0;
+    uint64_t cache_bytes = 0;
+    for (const wire::DiskReport& disk : report->disks()) {
+      needed_bytes += disk.index_cache_bytes();
+      cache_bytes = std::max(cache_bytes, disk.node_cache_bytes());
+    }
+    const wire::NodeInfo* node = map.find_node(id);
+    if (needed_bytes <= cache_bytes || node == nullptr) continue;
+    names.push_back(node->name());
+    max_needed_bytes = std::max(max_needed_bytes, needed_bytes);
+  }
+  const std::string action = fmt::format("Raise their storage.cache_mib to at least {}, or add nodes.",
+                                         (max_needed_bytes >> 20) + 1);
+  add_name_finding(status, "INDEXES_EXCEED_CACHE", v1::HEALTH_OK,
+                   "Nodes whose indexes do not stay in memory, so that a lookup can take several disk reads",
+                   action.c_str(), names);
+}
+
 void add_identity_findings(const ClusterMap& map, const StatusEvidence& evidence,
                            v1::GetStatusResponse& status) {
   std::map<std::string, std::vector<std::string>> disks_by_cause;
@@ -478,6 +500,7 @@ void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
   add_backup_findings(map, evidence, status);
   add_restore_finding(map, status);
   add_slow_node_finding(map, evidence, status);
+  add_index_finding(map, evidence, status);
   for (const auto& [site, description] : evidence.slow_sites)
     *status.add_findings() = make_slow_site_finding(get_site_name(map, site), description);
   add_identity_findings(map, evidence, status);

@@ -151,6 +151,7 @@ class TopologyParser {
         TomlReader disk_table(*fields, table.get_field_path(fmt::format("disks[{}]", index)));
         disk.directory = disk_table.get_string("directory");
         disk.group = disk_table.get_string("group", disk.group);
+        disk.is_commit_log_disk = disk_table.get_choice("holds", {"all", "commit-logs"}, 0) == 1;
         disk_table.reject_unknown_keys();
       } else {
         disk.directory = elements[index].value_or(std::string());
@@ -169,8 +170,13 @@ class TopologyParser {
   }
 
   void check_site(const TomlReader& root, SiteId site, size_t node_count) const {
-    const auto group_count =
-        std::ranges::count_if(group_sites_, [&](const auto& entry) { return entry.second == site; });
+    std::set<std::string> groups;
+    for (const NodeSpec& node : topology_.nodes) {
+      for (const DiskSpec& disk : node.disks) {
+        if (node.site == site && !disk.is_commit_log_disk) groups.insert(disk.group);
+      }
+    }
+    const size_t group_count = groups.size();
     // Even with one copy per site, a surviving site needs two failure domains to take writes.
     if (node_count < 2 || group_count < 2) {
       root.fail_field("nodes", fmt::format("site {} has {} nodes and {} disk groups; it needs at least 2 of "

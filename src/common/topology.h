@@ -29,6 +29,8 @@ struct DiskSpec {
   std::string group;
   // A relative path is relative to the directory of the node's config.toml.
   std::filesystem::path directory;
+  // A fast device beside hard disks. It holds the node's copies of commit logs, and no volume.
+  bool is_commit_log_disk = false;
 };
 
 // All addresses are host:port, with an IPv6 host in brackets.
@@ -61,9 +63,9 @@ struct KeyspaceSpec {
 };
 
 struct StorageSpec {
-  // Per node, shared by its disks.
-  uint64_t cache_bytes = uint64_t{256} << 20;
-  uint64_t write_buffer_bytes = uint64_t{256} << 20;
+  // Per node, shared by its disks. 0 sizes them from the machine's memory.
+  uint64_t cache_bytes = 0;
+  uint64_t write_buffer_bytes = 0;
   // Per disk. 0 selects the default of StorageOptions.
   uint64_t capacity_bytes = 0;
   uint64_t log_retention_bytes = 0;

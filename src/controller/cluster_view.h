@@ -45,6 +45,10 @@ struct DiskView {
   // It is slow or on trial, or its node is slow, so it is on the commit path only where no other disk can
   // replace it.
   bool is_slow = false;
+  // See DiskSpec.
+  bool is_commit_log_disk = false;
+  // It is no such disk, and its node has one that can take commit logs now.
+  bool defers_to_commit_log_disk = false;
   // It is evicted because it is hung or slow.
   bool is_evicted_for_delay = false;
   bool is_filling = false;

@@ -36,6 +36,12 @@ Duration get_latency(const DiskSample& sample) {
   return std::chrono::microseconds(sample.report->sync_latency_us());
 }
 
+// A disk's peers are those of its site and kind, since hard disks are not slow beside commit log disks.
+constexpr size_t kPeerSetCount = 4;
+size_t get_peer_set(const DiskSample& sample) {
+  return (2 * size_t{sample.site}) + (sample.report->is_commit_log_disk() ? 1 : 0);
+}
+
 // How fast a disk is, apart from its load. Each figure attributes the whole latency to one cause, so it is
 // an upper bound.
 struct DiskSpeed {
@@ -197,8 +203,8 @@ void DiskMonitor::assess_probes(DiskHistory& disk, const DiskSample& sample, Dur
 }
 
 void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration extra_stall) {
-  std::array<std::vector<DiskSpeed>, 2> site_speeds;
-  std::array<std::vector<Duration>, 2> site_read_latencies;
+  std::array<std::vector<DiskSpeed>, kPeerSetCount> site_speeds;
+  std::array<std::vector<Duration>, kPeerSetCount> site_read_latencies;
   for (const DiskSample& sample : samples) {
     const auto [entry, is_first] = disks_.try_emplace(sample.report->id());
     DiskHistory& disk = entry->second;
@@ -206,14 +212,17 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
       disk.progress_time = disk.receive_time;
     disk.write_counter = sample.report->write_counter();
     disk.receive_time = sample.receive_time;
-    if (has_recent_sync(sample)) site_speeds[sample.site].push_back(get_speed(sample));
+    if (has_recent_sync(sample)) site_speeds[get_peer_set(sample)].push_back(get_speed(sample));
     if (sample.report->max_read_latency_us() != 0)
-      site_read_latencies[sample.site].emplace_back(
+      site_read_latencies[get_peer_set(sample)].emplace_back(
           std::chrono::microseconds(sample.report->max_read_latency_us()));
   }
-  const std::array medians{get_median_speed(site_speeds[0]), get_median_speed(site_speeds[1])};
-  const std::array read_medians{select_lower_median(site_read_latencies[0]),
-                                select_lower_median(site_read_latencies[1])};
+  std::array<DiskSpeed, kPeerSetCount> medians;
+  std::array<Duration, kPeerSetCount> read_medians{};
+  for (size_t set = 0; set < kPeerSetCount; ++set) {
+    medians[set] = get_median_speed(site_speeds[set]);
+    read_medians[set] = select_lower_median(site_read_latencies[set]);
+  }
 
   for (const DiskSample& sample : samples) {
     DiskHistory& disk = disks_[sample.report->id()];
@@ -222,20 +231,21 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
     const bool is_stalled =
         get_stall(sample) >= (disk.has_hung_write ? timing_.get_stall_timeout() : new_stall_limit);
     // A later report must confirm the stall: when a shared stall ends, some reports show that first.
-    const bool is_hang = is_stalled && (disk.has_hung_write ||
-                                        (get_stall(sample) >= get_hang_limit(sample, medians[sample.site]) &&
-                                         is_stalled_alone(sample, samples)));
+    const bool is_hang =
+        is_stalled &&
+        (disk.has_hung_write || (get_stall(sample) >= get_hang_limit(sample, medians[get_peer_set(sample)]) &&
+                                 is_stalled_alone(sample, samples)));
     disk.has_hung_write =
         disk.hang_timer.add_sample(is_hang, sample.receive_time, timing_.heartbeat_interval * 4 / 5);
 
-    const DiskSpeed& peer = medians[sample.site];
+    const DiskSpeed& peer = medians[get_peer_set(sample)];
     Duration limit = kDiskWriteLimit.get_limit(peer.latency, get_busy_latency(sample, peer));
     if (!disk.retry_time && get_latency(sample) >= limit)
       limit = std::max(limit, get_excused_latency(sample, samples));
     // With no recent sync in its site, a disk has no peer to be compared with.
-    assess_writes(disk, sample, site_speeds[sample.site].empty() ? Duration::max() : limit);
+    assess_writes(disk, sample, site_speeds[get_peer_set(sample)].empty() ? Duration::max() : limit);
     assess_reads(disk, sample, samples, extra_stall);
-    assess_probes(disk, sample, read_medians[sample.site]);
+    assess_probes(disk, sample, read_medians[get_peer_set(sample)]);
   }
 }
 

@@ -62,6 +62,20 @@ void assess_sites(const ClusterMap& map, const Reachability& reachability, Clust
   }
 }
 
+void mark_commit_log_disks(const ClusterMap& map, ClusterView& view) {
+  std::set<NodeId> nodes;
+  for (const auto& [id, disk] : map.get_disks()) {
+    DiskView& state = view.disks[id];
+    state.is_commit_log_disk = state.report != nullptr && state.report->is_commit_log_disk();
+    if (state.is_commit_log_disk && state.is_stable && !state.is_slow && !state.is_filling &&
+        !disk.is_draining())
+      nodes.insert(disk.node());
+  }
+  for (const auto& [id, disk] : map.get_disks())
+    view.disks[id].defers_to_commit_log_disk =
+        !view.disks[id].is_commit_log_disk && nodes.contains(disk.node());
+}
+
 }  // namespace
 
 void FailureDetector::assess_disk(const wire::DiskInfo& disk, const Reachability& reachability,
@@ -230,6 +244,7 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
     view.has_lost_disk[map.get_disk_site(id)] |= view.disks[id].condition <= DiskCondition::kFailed &&
                                                  !view.disks[id].is_expected_back && disk.incarnation() != 0;
   }
+  mark_commit_log_disks(map, view);
   assess_sites(map, reachability, view);
   return view;
 }

@@ -86,8 +86,12 @@ class MemberSelector {
   [[nodiscard]] const DiskView& get_view(DiskId disk) const { return context_.view.disks[disk]; }
   [[nodiscard]] const DiskSlot& get_slot(DiskId disk) const { return context_.placement.get_slot(disk); }
   [[nodiscard]] bool is_in_service(DiskId disk) const { return get_view(disk).condition == service_; }
-  [[nodiscard]] bool is_slow(DiskId disk) const { return get_view(disk).is_slow; }
-  [[nodiscard]] bool is_draining(DiskId disk) const { return context_.map.get_disk(disk).is_draining(); }
+  [[nodiscard]] bool is_slow(DiskId disk) const {
+    return get_view(disk).is_slow || (is_log() && get_view(disk).defers_to_commit_log_disk);
+  }
+  [[nodiscard]] bool is_draining(DiskId disk) const {
+    return context_.map.get_disk(disk).is_draining() || (!is_log() && get_view(disk).is_commit_log_disk);
+  }
   [[nodiscard]] bool is_usable(const Copy& copy) const {
     return copy.is_in_sync && !is_outvoted(volume_, copy.disk);
   }
@@ -122,13 +126,14 @@ class MemberSelector {
   }
 
   // A disk with no copy of the volume that is independent of `others`, or 0. `node` restricts it unless 0.
-  [[nodiscard]] DiskId choose_new_disk(SiteId site, const DiskList& others, NodeId node = 0) const {
+  [[nodiscard]] DiskId choose_new_disk(SiteId site, const DiskList& others, NodeId node = 0,
+                                       bool may_defer = true) const {
     return context_.placement.choose_disk(site, volume_.id(), [&](DiskId disk) {
       const DiskView& view = get_view(disk);
       if (node != 0 && get_slot(disk).node != node) return -1;
       if (!is_candidate(disk, others) || contains_disk(copies_, disk) || !can_complete({.disk = disk}))
         return -1;
-      if (view.is_slow && is_log()) return -1;
+      if (is_log() && (may_defer ? is_slow(disk) : view.is_slow)) return -1;
       const int space_cost = has_room(disk, kRoomFraction) ? 0 : (has_room(disk, kFillingFraction) ? 1 : 3);
       return (view.is_slow ? 4 : 0) + space_cost;
     });
@@ -210,8 +215,9 @@ class MemberSelector {
         chosen.push_back(copy.disk);
       }
     };
-    const auto add_new_disk = [&](NodeId node) {
-      const DiskId disk = may_add_new_disk(site) && may_take_room() ? choose_new_disk(site, chosen, node) : 0;
+    const auto add_new_disk = [&](NodeId node, bool may_defer = true) {
+      const DiskId disk =
+          may_add_new_disk(site) && may_take_room() ? choose_new_disk(site, chosen, node, may_defer) : 0;
       if (disk == 0) return false;
       members_.push_back({.disk = disk});
       chosen.push_back(disk);
@@ -232,6 +238,8 @@ class MemberSelector {
     });
     while (chosen.size() < target_count && add_new_disk(0)) continue;
     add_copies([&](const Copy& copy) { return is_slow(copy.disk) && !is_draining(copy.disk); });
+    // The site's commit log disks may share a disk group.
+    while (is_log() && chosen.size() < target_count && add_new_disk(0, false)) continue;
     target_count = copies_per_site_;
     add_copies([](const Copy&) { return true; });
     lacks_room_ |=

@@ -70,8 +70,10 @@ bool create_keyspace_volumes(PlanContext& context, wire::MapUpdate& update) {
       missing.push_back(keyspace.first_volume() + index);
   }
   if (missing.empty()) return true;
-  std::vector<wire::VolumeConfig> configs = context.placement.place_volumes(
-      context.map, missing, [&](DiskId disk) { return get_disk_cost(context, disk); });
+  std::vector<wire::VolumeConfig> configs =
+      context.placement.place_volumes(context.map, missing, [&](DiskId disk) {
+        return context.view.disks[disk].is_commit_log_disk ? -1 : get_disk_cost(context, disk);
+      });
   if (std::ranges::any_of(configs, [](const auto& config) { return config.members_size() < 2; }))
     return false;
   for (size_t index = 0; index < missing.size(); ++index)

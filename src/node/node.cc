@@ -331,6 +331,8 @@ wire::NodeReport Node::make_report() {
   }
   report.set_loop_busy_percent(static_cast<uint32_t>(100 * runtime_.get_load().busy_fraction));
   disks_.fill_report(report);
+  for (wire::DiskReport& disk : *report.mutable_disks())
+    disk.set_is_commit_log_disk(options_.commit_log_disks.contains(disk.id()));
   volumes_.fill_report(report);
   scrubber_.fill_report(report);
   service_.fill_report(report);

@@ -28,6 +28,8 @@ namespace twinstore {
 struct NodeOptions {
   NodeId id = 0;
   std::vector<DiskId> disks;
+  // See DiskSpec::is_commit_log_disk.
+  std::set<DiskId> commit_log_disks;
   // The caller has given their addresses to the transport.
   std::vector<PeerId> controllers;
   FileSettings file_settings;

@@ -175,6 +175,9 @@ struct DiskHealth {
   uint64_t capacity_bytes = 0;
   // Damaged files that only an operator removes, as of when the disk was opened. Part of `used_bytes`.
   uint64_t quarantined_bytes = 0;
+  // The cache that would keep the indexes and filters of this disk in memory, and what all disks share.
+  uint64_t index_cache_bytes = 0;
+  uint64_t node_cache_bytes = 0;
   // The stored bytes of each volume that takes more than kMinReportedVolumeFraction of the capacity.
   std::map<VolumeId, uint64_t> large_volumes;
   // Null before the first measurement.

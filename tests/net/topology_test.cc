@@ -77,6 +77,7 @@ TEST(Topology, ErrorsNameLineAndField) {
       {"site = \"witness\"", "site = \"south\"", "found 2, 3, 0"},
       {"\"d02\"", "\"./d01/\"", "t.toml:6: nodes[0].disks: directory d01/"},
       {"\"d02\"", "{directory = \"x\", group = \"south-g1\"}", "is in both sites"},
+      {"\"d02\"", "{directory = \"x\", holds = \"logs\"}", "t.toml:6: nodes[0].disks[1].holds: "},
       {"\"d02\"", "{directory = \"x\", size = 1}", "t.toml:6: nodes[0].disks[1].size: unknown field"},
   };
   for (const auto& [from, to, expected] : cases)
