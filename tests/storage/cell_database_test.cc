@@ -358,7 +358,7 @@ TEST_F(CellDatabaseTest, DamagedIndexPartitionFailsScanAndCompaction) {
   const CellFile file = list_cell_files(database_).at(0);
   database_.close();
   // The index partitions precede the few small blocks that end the table.
-  flip_bit(file.path, file.size - 3000);
+  flip_bit(file.path, file.size - 2000);
   options_.block_cache->EraseUnRefEntries();
   const Result<> opened = database_.open(CellOpenMode::kExisting);
   EXPECT_TRUE(!opened && opened.error().code == ErrorCode::kDataLoss);

@@ -85,7 +85,7 @@ class TransientReadTest : public testing::TestWithParam<bool> {
   static CellMap create_cells(VolumeId volume) {
     CellMap cells{{"large", generate_bytes(volume, 50'000)}};
     for (int index = 0; index < 20; ++index)
-      cells[std::to_string(index)] = generate_bytes((100 * volume) + index, 500);
+      cells[std::to_string(index)] = generate_bytes((100 * volume) + index, 1000);
     return cells;
   }
 
@@ -223,7 +223,7 @@ class UnstableBlockTest : public TransientReadTest {
 };
 
 TEST_F(UnstableBlockTest, BlockWithOtherWrongBytesInEachReadIsDamage) {
-  const Error error = open_unstable_cells(6000, 1);
+  const Error error = open_unstable_cells(12000, 1);
   EXPECT_EQ(error.code, ErrorCode::kDataLoss) << error.message;
   ASSERT_NO_FATAL_FAILURE(replace_cells(disk_));
   unstable_inode = 0;
