@@ -6,7 +6,6 @@
 #include "common/batching_interval.h"
 #include "disk/aligned_buffer.h"
 #include "storage/disk_layout.h"
-#include "storage/segment_compaction.h"
 
 namespace twinstore {
 namespace {
@@ -20,6 +19,8 @@ constexpr size_t kMaxBacklogBytes = size_t{1} << 30;
 constexpr uint64_t kMinRetainedSegmentCount = 8;
 constexpr int kMaxRecycledCount = 2;
 constexpr size_t kMaxCompactingCount = 8;
+// By then a commit log's entries in a sealed segment are applied, and its other members have them.
+constexpr Duration kGroupingDelay = 5s;
 constexpr Duration kReaderCacheTimeout = 30s;
 // The latest write has this fraction of the weight in a moving average.
 constexpr int kAverageDivisor = 8;
@@ -28,6 +29,11 @@ struct FrameWrite {
   uint64_t end_offset = 0;
   Duration latency{};
   size_t queue_length = 0;
+};
+
+struct LogRead {
+  std::vector<LogEntry> entries;
+  bool lacks_index = false;
 };
 
 }  // namespace
@@ -52,12 +58,12 @@ DiskLog::DiskLog(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& poo
       write_queue_(pool, 1),
       read_queue_(pool, 1),
       maintenance_queue_(pool, 1),
+      compaction_queue_(pool, 1),
       writer_(std::move(writer)),
       reader_(std::make_shared<SegmentReader>(disk)),
       evidence_time_(executor.get_runtime().now()),
       marked_sequence_(catalog_.sequence),
-      last_maintenance_sequence_(catalog_.sequence),
-      checkpoint_segment_(writer_->get_id()) {}
+      last_maintenance_sequence_(catalog_.sequence) {}
 
 void DiskLog::append(VolumeId volume, std::vector<LogEntry> entries, Task on_synced) {
   is_volume_group_urgent_ |= entries.empty() && !is_commit_log(volume);
@@ -185,9 +191,10 @@ void DiskLog::finish_write(std::vector<Task> callbacks) {
 // A full segment keeps growing until its successor is ready, so no write waits for one.
 void DiskLog::rotate_segment(size_t frame_bytes) {
   const uint64_t end_offset = catalog_.segment_ends.rbegin()->second + frame_bytes;
-  if (spare_writer_ && end_offset + kFrameHeaderBytes > writer_->get_initial_size()) {
-    writer_ = std::exchange(spare_writer_, nullptr);
+  if (spare_writer_ && end_offset + kFrameHeaderBytes > writer_->get_frame_limit()) {
+    seal_segment(std::exchange(writer_, std::exchange(spare_writer_, nullptr)));
     catalog_.segment_ends[writer_->get_id()] = kFirstFrameOffset;
+    is_manifest_stale_ = true;
     write_checkpoint();
   } else if (!spare_writer_ && !is_creating_spare_ && end_offset > writer_->get_initial_size() / 2) {
     is_creating_spare_ = true;
@@ -211,6 +218,17 @@ void DiskLog::rotate_segment(size_t frame_bytes) {
   }
 }
 
+// A segment is removed or rewritten only after a manifest, which waits behind this in the same queue.
+void DiskLog::seal_segment(std::shared_ptr<SegmentWriter> writer) {
+  const SegmentId segment = writer->get_id();
+  executor_.execute(
+      maintenance_queue_, WorkClass::kBatch,
+      [&disk = disk_, writer = std::move(writer)] { return writer->seal(disk); },
+      [this, segment](bool is_fragmented) {
+        if (is_fragmented) fragmented_segments_[segment] = executor_.get_runtime().now() + kGroupingDelay;
+      });
+}
+
 std::vector<LogRun> DiskLog::get_runs(VolumeId volume) const {
   return pending_removals_.contains(volume) ? std::vector<LogRun>() : catalog_.get_runs(volume);
 }
@@ -227,12 +245,22 @@ void DiskLog::read_log(VolumeId volume, LogRun run, size_t max_bytes, WorkClass 
     return executor_.post([done = std::move(done)] { done({}); });
   }
   last_read_time_ = executor_.get_runtime().now();
+  const SegmentId segment = location->segment;
+  const bool needs_index =
+      !is_commit_log(volume) && segment != writer_->get_id() && !compacting_segments_.contains(segment);
   executor_.execute(
       read_queue_, work_class,
-      [=, reader = reader_, end_offset = catalog_.segment_ends.at(location->segment)] {
-        return reader->read_entries(volume, *location, end_offset, max_bytes);
+      [=, reader = reader_, end_offset = catalog_.segment_ends.at(segment)] {
+        bool lacks_index = false;
+        return reader->read_entries(volume, *location, end_offset, max_bytes, &lacks_index)
+            .map([&](std::vector<LogEntry> entries) { return LogRead{std::move(entries), lacks_index}; });
       },
-      std::move(done));
+      [this, segment, needs_index, done = std::move(done)](LogRead read) {
+        // An earlier release wrote the segment, or a crash preceded its index. Other volumes will read it
+        // too.
+        if (needs_index && read.lacks_index) fragmented_segments_[segment] = executor_.get_runtime().now();
+        done(std::move(read.entries));
+      });
 }
 
 void DiskLog::run_maintenance(uint64_t retention_bytes) {
@@ -300,11 +328,11 @@ void DiskLog::flush_cells() {
   });
 }
 
-// Does nothing unless a segment was started or can be trimmed.
+// Does nothing unless a segment was started or rewritten, or can be trimmed.
 void DiskLog::write_checkpoint() {
   if (manifest_write_count_ > 0) return;
   const std::set<SegmentId> trimmed = select_trimmed_segments();
-  if (trimmed.empty() && checkpoint_segment_ == writer_->get_id()) return;
+  if (trimmed.empty() && !is_manifest_stale_) return;
   std::map<SegmentId, uint64_t> trimmed_sizes;
   for (const SegmentId segment : trimmed) trimmed_sizes[segment] = catalog_.segment_ends.at(segment);
   catalog_.remove_segments(trimmed);
@@ -315,7 +343,7 @@ void DiskLog::write_checkpoint() {
 
 void DiskLog::write_manifest(Task on_durable) {
   catalog_.cell_sequence = cells_.get_durable_sequence();
-  checkpoint_segment_ = writer_->get_id();
+  is_manifest_stale_ = false;
   ++manifest_write_count_;
   executor_.execute(
       maintenance_queue_, WorkClass::kBatch,
@@ -328,9 +356,7 @@ void DiskLog::write_manifest(Task on_durable) {
       });
 }
 
-// The manifest drops the applied runs first. It then describes both the old file and the new one.
-void DiskLog::compact_segments(Duration delay, SegmentId excluded_segment) {
-  if (!compacting_segments_.empty()) return;
+void DiskLog::select_pinned_segments(Duration delay, SegmentId excluded_segment) {
   const Time now = executor_.get_runtime().now();
   for (auto& [segment, pinned] : pinned_segments_) {
     // The doubling bounds the rewrites of a segment that many rebuilds share.
@@ -346,8 +372,27 @@ void DiskLog::compact_segments(Duration delay, SegmentId excluded_segment) {
       pinned.compacted_age = age;
     }
   }
+}
+
+void DiskLog::select_fragmented_segment(SegmentId excluded_segment) {
+  std::erase_if(fragmented_segments_,
+                [this](const auto& item) { return !catalog_.segment_ends.contains(item.first); });
+  const auto due = std::ranges::find_if(fragmented_segments_, [&](const auto& item) {
+    return item.first != excluded_segment && item.second <= executor_.get_runtime().now();
+  });
+  if (due != fragmented_segments_.end()) compacting_segments_.insert(fragmented_segments_.extract(due).key());
+}
+
+// The manifest drops the applied runs first. It then describes both the old file and the new one.
+void DiskLog::compact_segments(Duration delay, SegmentId excluded_segment) {
+  if (!compacting_segments_.empty()) return;
+  select_pinned_segments(delay, excluded_segment);
+  const auto goal = compacting_segments_.empty() ? CompactionGoal::kGroupEntries : CompactionGoal::kFreeSpace;
+  if (goal == CompactionGoal::kGroupEntries) select_fragmented_segment(excluded_segment);
   if (compacting_segments_.empty()) return;
   for (auto& [id, volume] : catalog_.volumes) {
+    // A commit log needs no retention, because its snapshot is only its unreleased records.
+    if (goal == CompactionGoal::kGroupEntries && !is_commit_log(id)) continue;
     const LogIndex durable_index = cells_.get_applied_indexes(id).durable;
     std::erase_if(volume.runs, [&](const SegmentRun& item) {
       return item.run.last <= durable_index && compacting_segments_.contains(item.segment);
@@ -356,28 +401,36 @@ void DiskLog::compact_segments(Duration delay, SegmentId excluded_segment) {
   // The new files must have the entries of this manifest, even of a volume that is removed meanwhile.
   std::map<SegmentId, LogCatalog> retained;
   for (const SegmentId segment : compacting_segments_) retained[segment] = catalog_.select_segment(segment);
-  write_manifest([this, retained = std::move(retained)] {
-    for (const auto& [segment, catalog] : retained) rewrite_segment(segment, catalog);
+  write_manifest([this, goal, retained = std::move(retained)] {
+    for (const auto& [segment, catalog] : retained) rewrite_segment(segment, catalog, goal);
   });
 }
 
-void DiskLog::rewrite_segment(SegmentId segment, LogCatalog retained) {
-  // Like a removal, it runs after every queued read of a dropped entry.
+void DiskLog::rewrite_segment(SegmentId segment, LogCatalog retained, CompactionGoal goal) {
+  const auto install_file = [this, segment](std::optional<uint64_t> end_offset) {
+    // Without space, the next attempt follows after the delay.
+    if (!end_offset) pinned_segments_.erase(segment);
+    if (end_offset.value_or(0) == 0) return void(compacting_segments_.erase(segment));
+    // Like a removal, it runs after every queued read of a dropped entry.
+    executor_.execute(
+        read_queue_, WorkClass::kScrub,
+        [&disk = disk_, reader = reader_, segment] {
+          reader->evict_index(segment);
+          return install_compacted_segment(disk, segment);
+        },
+        [this, segment, end_offset = end_offset.value_or(0)] {
+          compacting_segments_.erase(segment);
+          fragmented_segments_.erase(segment);
+          catalog_.segment_ends.at(segment) = end_offset;
+          is_manifest_stale_ = true;
+        });
+  };
   executor_.execute(
-      read_queue_, WorkClass::kScrub,
-      [&disk = disk_, reader = reader_, segment, retained = std::move(retained)] {
-        reader->evict_index(segment);
-        return compact_segment(disk, segment, retained);
+      compaction_queue_, WorkClass::kScrub,
+      [&disk = disk_, segment, goal, retained = std::move(retained)] {
+        return write_compacted_segment(disk, segment, retained, goal);
       },
-      [this, segment](std::optional<uint64_t> end_offset) {
-        compacting_segments_.erase(segment);
-        if (end_offset) {
-          catalog_.segment_ends.at(segment) = *end_offset;
-        } else {
-          // The next attempt follows after the delay.
-          pinned_segments_.erase(segment);
-        }
-      });
+      install_file);
 }
 
 void DiskLog::remove_segment(SegmentId segment, uint64_t size) {
@@ -420,8 +473,8 @@ DiskHealth DiskLog::get_health() const {
 
 Task DiskLog::create_close_task() const {
   const bool needs_mark = marked_sequence_ != catalog_.sequence && !executor_.get_session().get_error();
-  return [queues = std::vector{write_queue_, read_queue_, maintenance_queue_}, writer = writer_, needs_mark,
-          sequence = catalog_.sequence] {
+  return [queues = std::vector{write_queue_, read_queue_, maintenance_queue_, compaction_queue_},
+          writer = writer_, needs_mark, sequence = catalog_.sequence] {
     for (const WorkQueue& queue : queues) queue.wait_until_idle();
     // The mark only improves damage detection, so a failure to write it is ignored.
     if (needs_mark) std::ignore = writer->write_sync_mark(sequence);

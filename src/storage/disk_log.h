@@ -5,6 +5,7 @@
 #include "storage/cell_store.h"
 #include "storage/disk_session.h"
 #include "storage/log_catalog.h"
+#include "storage/segment_compaction.h"
 #include "storage/segment_reader.h"
 #include "storage/segment_writer.h"
 
@@ -31,7 +32,7 @@ class DiskLog {
   // Call periodically. Probes the device if the log was idle since the last call, and trims.
   void run_maintenance(uint64_t retention_bytes);
   // Call periodically. Frees the applied entries of the segments that unapplied ones have kept beyond the
-  // retention for `delay`, except in `excluded_segment`.
+  // retention for `delay`, and groups the entries of fragmented segments by volume. Skips `excluded_segment`.
   void compact_segments(Duration delay, SegmentId excluded_segment);
   // Sets the write counter, stall, evidence age, sync latency and the log's queue delay.
   [[nodiscard]] DiskHealth get_health() const;
@@ -68,12 +69,15 @@ class DiskLog {
   void start_write();
   void finish_write(std::vector<Task> callbacks);
   void rotate_segment(size_t frame_bytes);
+  void seal_segment(std::shared_ptr<SegmentWriter> writer);
   void probe_device();
   std::set<SegmentId> select_trimmed_segments();
   void flush_cells();
   void write_checkpoint();
   void write_manifest(Task on_durable);
-  void rewrite_segment(SegmentId segment, LogCatalog retained);
+  void select_pinned_segments(Duration delay, SegmentId excluded_segment);
+  void select_fragmented_segment(SegmentId excluded_segment);
+  void rewrite_segment(SegmentId segment, LogCatalog retained, CompactionGoal goal);
   void remove_segment(SegmentId segment, uint64_t size);
   [[nodiscard]] uint64_t get_full_segment_bytes() const;
 
@@ -84,6 +88,7 @@ class DiskLog {
   WorkQueue write_queue_;
   WorkQueue read_queue_;
   WorkQueue maintenance_queue_;
+  WorkQueue compaction_queue_;
   std::shared_ptr<SegmentWriter> writer_;
   std::shared_ptr<SegmentWriter> spare_writer_;
   std::shared_ptr<SegmentReader> reader_;
@@ -94,6 +99,8 @@ class DiskLog {
   // As of the last select_trimmed_segments().
   std::map<SegmentId, PinnedSegment> pinned_segments_;
   std::map<VolumeId, LogIndex> overdue_indexes_;
+  // Sealed segments whose entries should be grouped by volume, with the earliest time for that.
+  std::map<SegmentId, Time> fragmented_segments_;
   std::set<SegmentId> compacting_segments_;
 
   // Waiting to be written. A frame takes the first of each, so a commit log never waits for a backlog of
@@ -122,7 +129,8 @@ class DiskLog {
   uint64_t retention_bytes_ = UINT64_MAX;
   uint64_t marked_sequence_;
   uint64_t last_maintenance_sequence_;
-  SegmentId checkpoint_segment_;
+  // A segment was started, or its end offset, which locates its index, has changed by a rewrite.
+  bool is_manifest_stale_ = false;
   bool is_creating_spare_ = false;
   // Queued or running. They run in order.
   int manifest_write_count_ = 0;

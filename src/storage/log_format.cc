@@ -27,18 +27,7 @@ bool decode_frame(std::string_view data, uint64_t salt, uint64_t offset, LogFram
     return false;
   }
   frame.end_offset = offset + kFrameHeaderBytes + body_size;
-  frame.records.clear();
-  ByteReader records(body);
-  while (!records.get_remainder().empty()) {
-    const LogRecord record{.type = static_cast<RecordType>(records.read_integer<uint8_t>()),
-                           .volume = records.read_integer<VolumeId>(),
-                           .epoch = records.read_integer<Epoch>(),
-                           .index = records.read_integer<LogIndex>(),
-                           .payload = records.read_sized_bytes()};
-    if (record.type < RecordType::kEntry || record.type > RecordType::kRemoval) return false;
-    frame.records.push_back(record);
-  }
-  return records.is_valid();
+  return decode_records(body, frame.records);
 }
 
 }  // namespace
@@ -116,6 +105,21 @@ void encode_frame(char* output, uint64_t salt, uint64_t offset, uint64_t sequenc
   cursor = store_integer(cursor, sequence);
   cursor = store_integer(cursor, compute_checksum(body));
   store_integer(cursor, compute_checksum({output, kCheckedHeaderBytes}, salt + offset));
+}
+
+bool decode_records(std::string_view data, std::vector<LogRecord>& records) {
+  records.clear();
+  ByteReader reader(data);
+  while (!reader.get_remainder().empty()) {
+    const LogRecord record{.type = static_cast<RecordType>(reader.read_integer<uint8_t>()),
+                           .volume = reader.read_integer<VolumeId>(),
+                           .epoch = reader.read_integer<Epoch>(),
+                           .index = reader.read_integer<LogIndex>(),
+                           .payload = reader.read_sized_bytes()};
+    if (record.type < RecordType::kEntry || record.type > RecordType::kRemoval) return false;
+    records.push_back(record);
+  }
+  return reader.is_valid();
 }
 
 void scan_frames(std::string_view data, uint64_t salt, uint64_t offset,

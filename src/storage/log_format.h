@@ -62,6 +62,8 @@ size_t get_frame_size(std::span<const LogRecord> records);
 // Writes get_frame_size() bytes, which are valid only at `offset` of a segment with `salt`.
 void encode_frame(char* output, uint64_t salt, uint64_t offset, uint64_t sequence,
                   std::span<const LogRecord> records);
+// Replaces `records` with those of a part of a frame's body. Returns false if it is malformed.
+bool decode_records(std::string_view data, std::vector<LogRecord>& records);
 // Visits the valid frames of `data`, which starts at `offset` of its segment, and skips all other bytes.
 void scan_frames(std::string_view data, uint64_t salt, uint64_t offset,
                  absl::FunctionRef<void(const LogFrame&)> visit);

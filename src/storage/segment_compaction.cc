@@ -1,69 +1,126 @@
 #include "storage/segment_compaction.h"
 
+#include "disk/direct_appender.h"
 #include "storage/disk_layout.h"
+#include "storage/segment_index.h"
 #include "storage/segment_reader.h"
 
 namespace twinstore {
 namespace {
 
-// A segment is replaced only if that frees this fraction of it.
+// A segment is replaced for its space only if that frees this fraction of it.
 constexpr uint64_t kSegmentBytesPerFreedByte = 8;
 // Concurrent writes need free space too.
 constexpr uint64_t kFreeBytesPerSegmentByte = 2;
+// Damage loses a whole frame.
+constexpr uint64_t kFrameBytes = uint64_t{64} << 10;
 
-// The frames keep their sequence numbers, metadata and removals, from which a lost manifest is rebuilt.
-// A commit log replaces its metadata for each entry, so only its last frame with metadata keeps that.
-Result<std::string> encode_compacted_segment(const DiskFile& file, SegmentId segment,
-                                             const LogCatalog& retained) {
-  const Result<uint64_t> salt = read_segment_salt(file, segment);
-  TWINSTORE_TRY_IO(salt);
-  const Result<std::string> data = read_frames(file, kFirstFrameOffset, retained.segment_ends.at(segment));
-  TWINSTORE_TRY_IO(data);
-  std::string output = encode_segment_header(segment, *salt);
-  output.resize(kFirstFrameOffset);
-  std::map<VolumeId, uint64_t> last_metadata_sequences;
-  scan_frames(*data, *salt, kFirstFrameOffset, [&](const LogFrame& frame) {
+std::string get_compacted_path(const Disk& disk, SegmentId segment) {
+  return get_segment_path(disk, segment) + ".compacted.tmp";
+}
+
+struct RetainedRecords {
+  // By volume, and within one in their original order.
+  std::vector<LogRecord> records;
+  // Of the segment's frames.
+  std::vector<uint64_t> sequences;
+};
+
+// Metadata and removals stay, because a lost manifest is rebuilt from them. A commit log replaces its
+// metadata for each entry, so it keeps only the last.
+Result<RetainedRecords> select_records(SegmentId segment, const LogCatalog& retained, uint64_t salt,
+                                       std::string_view frames) {
+  RetainedRecords selected;
+  std::map<VolumeId, const char*> last_metadata;
+  LogCatalog readable;
+  scan_frames(frames, salt, kFirstFrameOffset, [&](const LogFrame& frame) {
+    selected.sequences.push_back(frame.sequence);
+    readable.add_entries(segment, frame);
     for (const LogRecord& record : frame.records) {
-      if (record.type == RecordType::kMetadata) last_metadata_sequences[record.volume] = frame.sequence;
+      if (record.type == RecordType::kMetadata) last_metadata[record.volume] = record.payload.data();
+      if (record.type != RecordType::kEntry ||
+          retained.find_prefix(record.volume, {record.epoch, record.index, record.index}))
+        selected.records.push_back(record);
     }
   });
-  LogCatalog readable;
-  scan_frames(*data, *salt, kFirstFrameOffset, [&](LogFrame frame) {
-    std::erase_if(frame.records, [&](const LogRecord& record) {
-      if (record.type == RecordType::kMetadata)
-        return is_commit_log(record.volume) && frame.sequence < last_metadata_sequences.at(record.volume);
-      return record.type == RecordType::kEntry &&
-             !retained.find_prefix(record.volume, {record.epoch, record.index, record.index});
-    });
-    if (frame.records.empty()) return;
-    readable.add_entries(segment, frame);
-    const size_t offset = output.size();
-    output.resize(offset + get_frame_size(frame.records));
-    encode_frame(output.data() + offset, *salt, offset, frame.sequence, frame.records);
-  });
   TWINSTORE_TRY_IO(check_readable_entries(segment, retained, readable));
-  return output;
+  std::erase_if(selected.records, [&](const LogRecord& record) {
+    return record.type == RecordType::kMetadata && is_commit_log(record.volume) &&
+           record.payload.data() != last_metadata.at(record.volume);
+  });
+  std::ranges::stable_sort(selected.records, {}, &LogRecord::volume);
+  return selected;
+}
+
+// The frames reuse the old ones' sequence numbers, so that those still ascend through the log. There are
+// therefore no more of them.
+Result<uint64_t> write_segment(DiskFile& file, SegmentId segment, uint64_t salt,
+                               const RetainedRecords& input) {
+  DirectAppender output(file);
+  std::string bytes = encode_segment_header(segment, salt);
+  bytes.resize(kFirstFrameOffset);
+  TWINSTORE_TRY_IO(output.append(bytes));
+  std::span<const LogRecord> records = input.records;
+  const uint64_t min_body_bytes =
+      std::max(kFrameBytes, (get_frame_size(records) / std::max<size_t>(input.sequences.size(), 1)) + 1);
+  std::vector<LogExtent> extents;
+  for (size_t frame_index = 0; !records.empty(); ++frame_index) {
+    size_t count = 0;
+    for (uint64_t size = 0; count < records.size() && size < min_body_bytes; ++count)
+      size += kRecordHeaderBytes + records[count].payload.size();
+    bytes.resize(get_frame_size(records.first(count)));
+    encode_frame(bytes.data(), salt, output.get_size(), input.sequences.at(frame_index),
+                 records.first(count));
+    add_extents(extents, IndexScope::kRecordVolumes, bytes.data(), output.get_size(), records.first(count));
+    TWINSTORE_TRY_IO(output.append(bytes));
+    records = records.subspan(count);
+  }
+  const uint64_t end_offset = output.get_size();
+  TWINSTORE_TRY_IO(output.append(std::string(align_up(end_offset) - end_offset, '\0')));
+  TWINSTORE_TRY_IO(output.append(encode_segment_index(salt, end_offset, extents)));
+  TWINSTORE_TRY_IO(output.finish());
+  TWINSTORE_TRY_IO(file.sync());
+  return end_offset;
+}
+
+Result<uint64_t> rewrite_segment(Disk& disk, SegmentId segment, const LogCatalog& retained,
+                                 CompactionGoal goal) {
+  const uint64_t old_end_offset = retained.segment_ends.at(segment);
+  const auto file = disk.open_file(get_segment_path(disk, segment), FileAccess::kReadDirect);
+  TWINSTORE_TRY_IO(file);
+  const Result<uint64_t> salt = read_segment_salt(**file, segment);
+  TWINSTORE_TRY_IO(salt);
+  const Result<std::string> frames = read_frames(**file, kFirstFrameOffset, old_end_offset);
+  TWINSTORE_TRY_IO(frames);
+  const Result<RetainedRecords> selected = select_records(segment, retained, *salt, *frames);
+  TWINSTORE_TRY_IO(selected);
+  if (goal == CompactionGoal::kFreeSpace && kFirstFrameOffset + get_frame_size(selected->records) >
+                                                old_end_offset - (old_end_offset / kSegmentBytesPerFreedByte))
+    return 0;
+  const auto output = disk.open_file(get_compacted_path(disk, segment), FileAccess::kCreateDirect);
+  TWINSTORE_TRY_IO(output);
+  const Result<uint64_t> end_offset = write_segment(**output, segment, *salt, *selected);
+  TWINSTORE_CHECK(end_offset.value_or(0) <= old_end_offset);
+  return end_offset;
 }
 
 }  // namespace
 
-Result<std::optional<uint64_t>> compact_segment(Disk& disk, SegmentId segment, const LogCatalog& retained) {
-  const uint64_t old_end_offset = retained.segment_ends.at(segment);
+Result<std::optional<uint64_t>> write_compacted_segment(Disk& disk, SegmentId segment,
+                                                        const LogCatalog& retained, CompactionGoal goal) {
   const Result<uint64_t> free_bytes = disk.measure_free_space();
   TWINSTORE_TRY_IO(free_bytes);
-  if (*free_bytes < kFreeBytesPerSegmentByte * old_end_offset) return std::nullopt;
-  const std::string path = get_segment_path(disk, segment);
-  Result<std::string> output = disk.open_file(path, FileAccess::kReadDirect).and_then([&](const auto& file) {
-    return encode_compacted_segment(*file, segment, retained);
-  });
-  if (!output && output.error().code == ErrorCode::kDataLoss)
-    return report_corruption(disk, path, output.error().message);
-  TWINSTORE_TRY_IO(output);
-  const uint64_t end_offset = output->size();
-  if (end_offset > old_end_offset - (old_end_offset / kSegmentBytesPerFreedByte)) return old_end_offset;
-  output->resize(align_up(end_offset));
-  TWINSTORE_TRY_IO(disk.replace_file(path, *output));
-  return end_offset;
+  if (*free_bytes < kFreeBytesPerSegmentByte * retained.segment_ends.at(segment)) return std::nullopt;
+  const Result<uint64_t> end_offset = rewrite_segment(disk, segment, retained, goal);
+  if (!end_offset && end_offset.error().code == ErrorCode::kDataLoss)
+    return report_corruption(disk, get_segment_path(disk, segment), end_offset.error().message);
+  TWINSTORE_TRY_IO(end_offset);
+  return *end_offset;
+}
+
+Result<> install_compacted_segment(Disk& disk, SegmentId segment) {
+  TWINSTORE_TRY_IO(disk.rename_file(get_compacted_path(disk, segment), get_segment_path(disk, segment)));
+  return disk.sync_directory(get_log_directory(disk));
 }
 
 }  // namespace twinstore

@@ -5,9 +5,17 @@
 
 namespace twinstore {
 
-// Atomically replaces the closed `segment` with a file that has only the entries of `retained`, which is the
-// result of LogCatalog::select_segment(). The durable manifest must list no other entry of the segment.
-// Returns the end offset of the last frame, or nothing if the disk has no space for the new file. Blocks.
-Result<std::optional<uint64_t>> compact_segment(Disk& disk, SegmentId segment, const LogCatalog& retained);
+enum class CompactionGoal : uint8_t { kFreeSpace, kGroupEntries };
+
+// Writes a durable file that can replace the sealed `segment`. It has an index, and only the entries of
+// `retained`, grouped by volume. `retained` is the result of LogCatalog::select_segment(). Blocks.
+//
+// Returns the end offset of the file's last frame, which is at most the segment's. Writes no file and returns
+// 0 if the goal is kFreeSpace and too little would be freed, or nothing if the disk has no space for it.
+Result<std::optional<uint64_t>> write_compacted_segment(Disk& disk, SegmentId segment,
+                                                        const LogCatalog& retained, CompactionGoal goal);
+// Replaces the segment with that file, atomically and durably. The durable manifest must list only retained
+// entries of the segment, and a later segment. Blocks.
+Result<> install_compacted_segment(Disk& disk, SegmentId segment);
 
 }  // namespace twinstore

@@ -8,10 +8,59 @@ namespace twinstore {
 namespace {
 
 constexpr size_t kMaxCachedSegmentCount = 32;
-constexpr size_t kMaxCachedEntryCount = 400'000;
-// Entries this close together are fetched with one read, of bounded size.
-constexpr uint64_t kMaxGapBytes = uint64_t{64} << 10;
+constexpr size_t kMaxCachedExtentCount = 400'000;
+// Extents this close together are fetched with one read, of bounded size. A segment without a stored index
+// may have too many for a read of each.
+constexpr uint64_t kMaxIndexedGapBytes = kBlockBytes;
+constexpr uint64_t kMaxScannedGapBytes = uint64_t{64} << 10;
 constexpr uint64_t kMaxCombinedReadBytes = uint64_t{1} << 20;
+
+// The entries [first, last] of an extent.
+struct ExtentPart {
+  const LogExtent* extent = nullptr;
+  LogIndex first = 0;
+  LogIndex last = 0;
+};
+
+// Returns the parts that hold `run` from its start, in index order, with at least `max_bytes` if it has them.
+// `extents` are those of `volume`, by offset.
+Result<std::vector<ExtentPart>> select_parts(std::span<const LogExtent> extents, VolumeId volume, LogRun run,
+                                             size_t max_bytes) {
+  std::vector<const LogExtent*> sources(run.last - run.first + 1);
+  for (const LogExtent& extent : extents) {
+    const LogIndex first = std::max(extent.run.first, run.first);
+    const LogIndex last = std::min(extent.run.last, run.last);
+    if (extent.run.epoch == run.epoch && first <= last)
+      std::fill_n(&sources[first - run.first], last - first + 1, &extent);
+  }
+  std::vector<ExtentPart> parts;
+  size_t byte_count = 0;
+  for (size_t position = 0; position < sources.size() && (parts.empty() || byte_count < max_bytes);) {
+    const LogExtent* extent = sources[position];
+    const LogIndex first = run.first + position;
+    if (extent == nullptr) {
+      return make_error(ErrorCode::kDataLoss, "no valid frame holds volume {}, epoch {}, index {}", volume,
+                        run.epoch, first);
+    }
+    while (position < sources.size() && sources[position] == extent) ++position;
+    const ExtentPart& part = parts.emplace_back(ExtentPart{extent, first, run.first + position - 1});
+    if (part.first == extent->run.first && part.last == extent->run.last)
+      byte_count += extent->size - ((part.last - part.first + 1) * kRecordHeaderBytes);
+  }
+  return parts;
+}
+
+// Returns the end offset of the first parts, which one read fetches, and removes them from `parts`.
+uint64_t take_adjacent_parts(std::span<const ExtentPart>& parts, uint64_t max_gap_bytes) {
+  const uint64_t begin = parts.front().extent->offset;
+  uint64_t end = begin;
+  for (; !parts.empty() && end - begin < kMaxCombinedReadBytes; parts = parts.subspan(1)) {
+    const LogExtent& extent = *parts.front().extent;
+    if (extent.offset < end || extent.offset > end + max_gap_bytes) break;
+    end = extent.offset + extent.size;
+  }
+  return end;
+}
 
 }  // namespace
 
@@ -55,29 +104,18 @@ Result<uint64_t> read_segment_salt(const DiskFile& file, SegmentId segment) {
 }
 
 Result<std::vector<LogEntry>> SegmentReader::read_entries(VolumeId volume, SegmentRun location,
-                                                          uint64_t end_offset, size_t max_bytes) {
-  auto entries =
-      load_index(location.segment).and_then([&](SegmentIndex* index) -> Result<std::vector<LogEntry>> {
-        const auto find_entry = [&](LogIndex log_index) -> const EntryLocation* {
-          const std::tuple key(volume, location.run.epoch, log_index);
-          const auto found = std::ranges::lower_bound(index->entries, key, {}, &EntryLocation::key);
-          return found != index->entries.end() && found->key == key ? &*found : nullptr;
-        };
-        TWINSTORE_TRY_IO(extend_index(*index, end_offset));
-        std::vector<EntryLocation> selected;
-        size_t total_bytes = 0;
-        for (LogIndex log_index = location.run.first;; ++log_index) {
-          const EntryLocation* entry = find_entry(log_index);
-          if (entry == nullptr) {
-            return make_error(ErrorCode::kDataLoss, "no valid frame holds volume {}, epoch {}, index {}",
-                              volume, location.run.epoch, log_index);
-          }
-          selected.push_back(*entry);
-          total_bytes += entry->size;
-          if (total_bytes >= max_bytes || log_index == location.run.last) break;
-        }
-        return read_payloads(*index->file, selected);
-      });
+                                                          uint64_t end_offset, size_t max_bytes,
+                                                          bool* lacks_index) {
+  const auto read_from = [&](SegmentIndex* index) -> Result<std::vector<LogEntry>> {
+    if (index->is_stored && index->end_offset >= end_offset && !is_commit_log(volume)) {
+      auto entries = read_run(*index, volume, location.run, max_bytes);
+      // The index may name a damaged record of an entry that another frame also holds.
+      if (entries || entries.error().code != ErrorCode::kDataLoss) return entries;
+    }
+    TWINSTORE_TRY_IO(extend_index(*index, end_offset));
+    return read_run(*index, volume, location.run, max_bytes);
+  };
+  auto entries = load_index(location.segment, end_offset, lacks_index).and_then(read_from);
   if (entries || entries.error().code != ErrorCode::kDataLoss) return entries;
   return report_corruption(disk_, get_segment_path(disk_, location.segment), entries.error().message);
 }
@@ -92,70 +130,85 @@ Result<> SegmentReader::remove_segment(SegmentId segment, const std::string& rec
   return recycled_path.empty() ? disk_.remove_file(path) : disk_.rename_file(path, recycled_path);
 }
 
-Result<SegmentReader::SegmentIndex*> SegmentReader::load_index(SegmentId segment) {
+Result<SegmentReader::SegmentIndex*> SegmentReader::load_index(SegmentId segment, uint64_t end_offset,
+                                                               bool* lacks_index) {
   if (const auto found = std::ranges::find(indexes_, segment, &SegmentIndex::segment);
       found != indexes_.end()) {
     indexes_.splice(indexes_.begin(), indexes_, found);
     return &indexes_.front();
   }
-  size_t entry_count = 0;
-  for (const SegmentIndex& index : indexes_) entry_count += index.entries.size();
-  while (entry_count > kMaxCachedEntryCount || indexes_.size() >= kMaxCachedSegmentCount) {
-    entry_count -= indexes_.back().entries.size();
+  size_t extent_count = 0;
+  for (const SegmentIndex& index : indexes_) extent_count += index.extents.size();
+  while (extent_count > kMaxCachedExtentCount || indexes_.size() >= kMaxCachedSegmentCount) {
+    extent_count -= indexes_.back().extents.size();
     indexes_.pop_back();
   }
   auto file = disk_.open_file(get_segment_path(disk_, segment), FileAccess::kReadDirect);
   TWINSTORE_TRY_IO(file);
   const auto salt = read_segment_salt(**file, segment);
   TWINSTORE_TRY_IO(salt);
-  indexes_.push_front({.segment = segment, .file = std::move(*file), .salt = *salt});
-  return &indexes_.front();
+  auto stored = read_segment_index(**file, *salt, end_offset);
+  TWINSTORE_TRY_IO(stored);
+  SegmentIndex& index = indexes_.emplace_front(SegmentIndex{
+      .segment = segment, .file = std::move(*file), .salt = *salt, .is_stored = stored->has_value()});
+  if (lacks_index != nullptr) *lacks_index = !index.is_stored;
+  if (std::optional<std::vector<LogExtent>>& extents = *stored) {
+    index.end_offset = end_offset;
+    index.extents = std::move(*extents);
+    std::ranges::stable_sort(index.extents, {}, &LogExtent::volume);
+  }
+  return &index;
 }
 
 Result<> SegmentReader::extend_index(SegmentIndex& index, uint64_t end_offset) {
+  if (std::exchange(index.is_stored, false)) {
+    index.extents.clear();
+    index.end_offset = kFirstFrameOffset;
+  }
   if (index.end_offset >= end_offset) return {};
   const auto data = read_frames(*index.file, index.end_offset, end_offset);
   TWINSTORE_TRY_IO(data);
-  const auto sorted_count = std::ssize(index.entries);
+  const auto sorted_count = std::ssize(index.extents);
   scan_frames(*data, index.salt, index.end_offset, [&](const LogFrame& frame) {
-    for (const LogRecord& record : frame.records) {
-      if (record.type != RecordType::kEntry) continue;
-      index.entries.push_back({.key = {record.volume, record.epoch, record.index},
-                               .offset = index.end_offset + (record.payload.data() - data->data()),
-                               .size = record.payload.size(),
-                               .checksum = compute_checksum(record.payload)});
-    }
+    const uint64_t offset = frame.end_offset - get_frame_size(frame.records);
+    add_extents(index.extents, IndexScope::kAllVolumes, data->data() + (offset - index.end_offset), offset,
+                frame.records);
   });
-  const auto middle = index.entries.begin() + sorted_count;
-  std::ranges::sort(middle, index.entries.end(), {}, &EntryLocation::key);
-  std::ranges::inplace_merge(index.entries, middle, {}, &EntryLocation::key);
+  const auto middle = index.extents.begin() + sorted_count;
+  std::ranges::stable_sort(middle, index.extents.end(), {}, &LogExtent::volume);
+  std::ranges::inplace_merge(index.extents, middle, {}, &LogExtent::volume);
   index.end_offset = end_offset;
   return {};
 }
 
-Result<std::vector<LogEntry>> SegmentReader::read_payloads(const DiskFile& file,
-                                                           std::span<const EntryLocation> locations) {
+Result<std::vector<LogEntry>> SegmentReader::read_run(const SegmentIndex& index, VolumeId volume, LogRun run,
+                                                      size_t max_bytes) {
+  const auto selected = select_parts(std::ranges::equal_range(index.extents, volume, {}, &LogExtent::volume),
+                                     volume, run, max_bytes);
+  TWINSTORE_TRY_IO(selected);
   std::vector<LogEntry> entries;
-  while (!locations.empty()) {
-    const uint64_t begin = locations[0].offset;
-    uint64_t end = begin + locations[0].size;
-    size_t count = 1;
-    for (; count < locations.size() && end - begin < kMaxCombinedReadBytes; ++count) {
-      if (locations[count].offset < end || locations[count].offset > end + kMaxGapBytes) break;
-      end = locations[count].offset + locations[count].size;
-    }
-    auto data = read_frames(file, begin, end);
+  std::vector<LogRecord> records;
+  size_t byte_count = 0;
+  for (std::span<const ExtentPart> rest = *selected; !rest.empty();) {
+    const std::span<const ExtentPart> parts = rest;
+    const uint64_t begin = parts.front().extent->offset;
+    const uint64_t end =
+        take_adjacent_parts(rest, index.is_stored ? kMaxIndexedGapBytes : kMaxScannedGapBytes);
+    auto data = read_frames(*index.file, begin, end);
     TWINSTORE_TRY_IO(data);
     // A truncated file fails the checksum below.
     data->resize(end - begin);
-    for (const EntryLocation& location : locations.first(count)) {
-      auto payload = std::make_shared<const std::string>(*data, location.offset - begin, location.size);
-      if (compute_checksum(*payload) != location.checksum) {
-        return make_error(ErrorCode::kDataLoss, "checksum mismatch at offset {}", location.offset);
+    for (const auto& [extent, first, last] : parts.first(parts.size() - rest.size())) {
+      const std::string_view bytes = std::string_view(*data).substr(extent->offset - begin, extent->size);
+      if (compute_checksum(bytes) != extent->checksum || !decode_records(bytes, records))
+        return make_error(ErrorCode::kDataLoss, "checksum mismatch at offset {}", extent->offset);
+      for (const LogRecord& record : records) {
+        if (record.index < first || record.index > last) continue;
+        entries.push_back({record.epoch, record.index, std::make_shared<const std::string>(record.payload)});
+        byte_count += record.payload.size();
+        if (byte_count >= max_bytes) return entries;
       }
-      entries.push_back({std::get<1>(location.key), std::get<2>(location.key), std::move(payload)});
     }
-    locations = locations.subspan(count);
   }
   return entries;
 }

@@ -4,6 +4,7 @@
 
 #include "disk/disk.h"
 #include "storage/log_catalog.h"
+#include "storage/segment_index.h"
 
 namespace twinstore {
 
@@ -21,16 +22,17 @@ Result<std::string> read_whole_file(Disk& disk, const std::string& path);
 // Fails with kDataLoss if the segment's header is damaged.
 Result<uint64_t> read_segment_salt(const DiskFile& file, SegmentId segment);
 
-// Reads log entries. It finds their offsets by scanning a segment on first use, and caches the offsets
-// of a few segments. All methods block; use it from one thread at a time.
+// Reads log entries. It finds their offsets in a segment's stored index, or else by scanning the segment, and
+// caches the offsets of a few segments. All methods block; use it from one thread at a time.
 class SegmentReader {
  public:
   explicit SegmentReader(Disk& disk) : disk_(disk) {}
 
   // Reads `location.run` from its start, stopping after the entry that reaches `max_bytes`. The entries
-  // must be stored before `end_offset`; one that is missing or corrupt is an error.
+  // must be stored before `end_offset`; one that is missing or corrupt is an error. Of several records of one
+  // entry it returns the last. Sets `lacks_index`, if given, when it opens the segment and finds no index.
   Result<std::vector<LogEntry>> read_entries(VolumeId volume, SegmentRun location, uint64_t end_offset,
-                                             size_t max_bytes);
+                                             size_t max_bytes, bool* lacks_index = nullptr);
   // Deletes the file, or moves it to `recycled_path` if that is not empty.
   Result<> remove_segment(SegmentId segment, const std::string& recycled_path);
   // Call when the segment's file is replaced.
@@ -38,26 +40,21 @@ class SegmentReader {
   void clear_cache() { indexes_.clear(); }
 
  private:
-  struct EntryLocation {
-    std::tuple<VolumeId, Epoch, LogIndex> key;
-    uint64_t offset = 0;
-    uint64_t size = 0;
-    uint64_t checksum = 0;
-  };
-
   struct SegmentIndex {
     SegmentId segment = 0;
     std::unique_ptr<DiskFile> file;
     uint64_t salt = 0;
     uint64_t end_offset = kFirstFrameOffset;
-    // Sorted by key.
-    std::vector<EntryLocation> entries;
+    // By volume, and then by offset.
+    std::vector<LogExtent> extents;
+    // Otherwise `extents` come from a scan.
+    bool is_stored = false;
   };
 
-  Result<SegmentIndex*> load_index(SegmentId segment);
+  Result<SegmentIndex*> load_index(SegmentId segment, uint64_t end_offset, bool* lacks_index);
   static Result<> extend_index(SegmentIndex& index, uint64_t end_offset);
-  static Result<std::vector<LogEntry>> read_payloads(const DiskFile& file,
-                                                     std::span<const EntryLocation> locations);
+  static Result<std::vector<LogEntry>> read_run(const SegmentIndex& index, VolumeId volume, LogRun run,
+                                                size_t max_bytes);
 
   Disk& disk_;
   // Most recently used first.

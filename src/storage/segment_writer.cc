@@ -67,19 +67,40 @@ Result<std::shared_ptr<SegmentWriter>> SegmentWriter::open(Disk& disk, SegmentId
   writer->salt_ = *salt;
   writer->end_offset_ = end_offset;
   writer->tail_ = std::move(*tail);
+  if (end_offset == kFirstFrameOffset) writer->extents_.emplace();
   return writer;
 }
 
 Result<uint64_t> SegmentWriter::write_frame(uint64_t sequence, std::span<const LogRecord> records) {
   const size_t used_size = tail_.size() + get_frame_size(records);
   const AlignedBuffer buffer(used_size);
-  encode_frame(std::ranges::copy(tail_, buffer.data()).out, salt_, end_offset_, sequence, records);
+  char* const frame = std::ranges::copy(tail_, buffer.data()).out;
+  encode_frame(frame, salt_, end_offset_, sequence, records);
+  if (extents_) add_extents(*extents_, IndexScope::kRecordVolumes, frame, end_offset_, records);
+  if (extents_ && extents_->size() > std::max(initial_size_, end_offset_ + used_size) / kMinMeanExtentBytes)
+    extents_.reset();
   std::ranges::fill(buffer.get_span().subspan(used_size), 0);
   const uint64_t offset = align_down(end_offset_);
   TWINSTORE_TRY_IO(file_->write_synced(offset, {buffer.data(), buffer.size()}));
   end_offset_ = offset + used_size;
   tail_.assign(buffer.data() + align_down(used_size), used_size % kBlockBytes);
   return end_offset_;
+}
+
+Result<bool> SegmentWriter::seal(Disk& disk) const {
+  if (!extents_) return true;
+  if (extents_->empty()) return false;
+  const std::string index = encode_segment_index(salt_, end_offset_, *extents_);
+  const AlignedBuffer buffer(index.size());
+  std::ranges::copy(index, buffer.data());
+  const auto file = disk.open_file(file_->get_path(), FileAccess::kUpdateDirect);
+  TWINSTORE_TRY_IO(file);
+  TWINSTORE_TRY_IO((*file)->write_synced(align_up(end_offset_), {buffer.data(), buffer.size()}));
+  return is_fragmented(*extents_, end_offset_);
+}
+
+uint64_t SegmentWriter::get_frame_limit() const {
+  return initial_size_ - std::min(initial_size_, get_segment_index_size(initial_size_ / kMinMeanExtentBytes));
 }
 
 Result<> SegmentWriter::write_sync_mark(uint64_t sequence) {

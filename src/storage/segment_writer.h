@@ -1,7 +1,7 @@
 #pragma once
 
 #include "disk/disk.h"
-#include "storage/log_format.h"
+#include "storage/segment_index.h"
 
 namespace twinstore {
 
@@ -27,9 +27,15 @@ class SegmentWriter {
   // Reads one block from the device.
   Result<> probe_device() const;
 
-  // These two are thread-safe and do not block.
+  // Stores the index after the last frame. Returns whether the segment should be rewritten with its entries
+  // grouped by volume. It may run beside write_sync_mark() or probe_device().
+  Result<bool> seal(Disk& disk) const;
+
+  // These are thread-safe and do not block.
   [[nodiscard]] SegmentId get_id() const { return id_; }
   [[nodiscard]] uint64_t get_initial_size() const { return initial_size_; }
+  // Frames up to this offset leave room for the index.
+  [[nodiscard]] uint64_t get_frame_limit() const;
 
  private:
   SegmentId id_ = 0;
@@ -39,6 +45,9 @@ class SegmentWriter {
   uint64_t end_offset_ = 0;
   // The bytes of the last, partly filled block, which the next write repeats unchanged.
   std::string tail_;
+  // Absent if the segment had frames when it was opened, or has so many extents that it is certainly
+  // fragmented.
+  std::optional<std::vector<LogExtent>> extents_;
 };
 
 }  // namespace twinstore
