@@ -25,11 +25,11 @@ class Network::Endpoint : public Transport {
 
   void set_peer_address(PeerId peer, const std::string& /*address*/) override { lanes.try_emplace(peer); }
 
-  void send(PeerId peer, Lane lane, wire::PeerMessage message) override {
+  void send(PeerId peer, Lane lane, const wire::PeerMessage& message) override {
     if (peer != machine.get_id() && !lanes.contains(peer)) return;
     accepted_bytes_[{peer, lane}] += message.ByteSizeLong();
     if (peer != machine.get_id() && lane != Lane::kControl) machine.charge_sending(message.GetCachedSize());
-    network_.send({machine.get_id(), peer, lane, std::move(message), network_.world_.now()});
+    network_.send({machine.get_id(), peer, lane, message, network_.world_.now()});
   }
 
   [[nodiscard]] size_t get_queued_bytes(PeerId peer, Lane lane) const override {

@@ -107,7 +107,9 @@ std::string encode_mutated_keys(const v1::CommitRequest& request) {
   for (const v1::Mutation& mutation : request.mutations())
     key_bytes += keys.emplace_back(mutation.key()).size();
   std::ranges::sort(keys);
-  wire::KeySpanList list;
+  // Every commit calls this, so its buffers are reused.
+  thread_local wire::KeySpanList list;
+  list.Clear();
   for (size_t index = 0; index < keys.size(); ++index) {
     const std::string_view key = keys[index];
     if (key_bytes <= kMaxListedKeyBytes) {

@@ -43,6 +43,8 @@ class Runtime {
 
   // Reads CLOCK_BOOTTIME; never cached, because leases depend on it.
   [[nodiscard]] virtual Time now() const = 0;
+  // A cheaper now() for timeouts and statistics. It may be as old as the start of the running task.
+  [[nodiscard]] virtual Time get_task_time() const { return now(); }
   // Microseconds since 1970. May be skewed and may jump.
   [[nodiscard]] virtual uint64_t get_wall_micros() const = 0;
   virtual uint64_t generate_random() = 0;

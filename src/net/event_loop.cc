@@ -32,6 +32,8 @@ constexpr Duration kMaxForegroundSlice = 2ms;
 constexpr Duration kBackgroundSlice = 200us;
 // Background tasks get at least the time of the other tasks divided by this.
 constexpr int kForegroundWeight = 8;
+// A commit's lock, vote and append on one node are such a chain.
+constexpr int kMaxChainLength = 6;
 
 Duration read_clock(clockid_t clock) {
   timespec value{};
@@ -90,23 +92,26 @@ struct EventLoop::State {
   }
 
   // Returns whether the turn's last phase has ended. Tasks that are added to a queue during its phase stay in
-  // it.
+  // it, except that short chains of posted tasks finish before the turn's output is sent.
   bool run_foreground_slice() {
     const Time start = read_clock(CLOCK_BOOTTIME);
-    Duration elapsed{};
-    while (elapsed < kMaxForegroundSlice) {
+    task_time = start;
+    while (*task_time - start < kMaxForegroundSlice) {
       if (running_index < running_tasks.size()) {
         std::exchange(running_tasks[running_index++], nullptr)();
-        elapsed = read_clock(CLOCK_BOOTTIME) - start;
+        task_time = read_clock(CLOCK_BOOTTIME);
         continue;
       }
       running_tasks.clear();
       running_index = 0;
-      phase = (phase + 1) % (queues.size() + 1);
+      if (phase - 1 != kPostedQueue || queues[kPostedQueue].empty() || ++chain_length == kMaxChainLength) {
+        chain_length = 0;
+        phase = (phase + 1) % (queues.size() + 1);
+      }
       if (phase == 0) break;
       running_tasks.swap(queues[phase - 1]);
     }
-    background_credit += elapsed / kForegroundWeight;
+    background_credit += (*std::exchange(task_time, std::nullopt) - start) / kForegroundWeight;
     return phase == 0;
   }
 
@@ -215,6 +220,10 @@ struct EventLoop::State {
   size_t phase = 0;
   std::vector<Task> running_tasks;
   size_t running_index = 0;
+  // How often this turn has returned to the posted tasks.
+  int chain_length = 0;
+  // The start of the running foreground task.
+  std::optional<Time> task_time;
   // By WorkClass.
   std::array<std::deque<BackgroundTask>, kWorkClassCount> background_queues;
   Duration background_credit{};
@@ -292,6 +301,8 @@ void EventLoop::handle_signal(int signal_number, Task handler) {
 asio::io_context& EventLoop::get_io_context() { return state_->io; }
 
 Time EventLoop::now() const { return read_clock(CLOCK_BOOTTIME); }
+
+Time EventLoop::get_task_time() const { return state_->task_time ? *state_->task_time : now(); }
 
 uint64_t EventLoop::get_wall_micros() const { return read_clock(CLOCK_REALTIME) / 1us; }
 

@@ -36,6 +36,7 @@ class EventLoop final : public Runtime {
   boost::asio::io_context& get_io_context();
 
   [[nodiscard]] Time now() const override;
+  [[nodiscard]] Time get_task_time() const override;
   [[nodiscard]] uint64_t get_wall_micros() const override;
   // Not for secrets.
   uint64_t generate_random() override;

@@ -92,21 +92,25 @@ void PeerConnection::handle_data(std::string_view data) {
 Result<> PeerConnection::handle_frame(std::string_view payload) {
   if (!is_ready_) return handle_hello_frame(payload);
   if (payload.empty()) return {};
-  wire::PeerMessage message;
-  if (!message.ParseFromArray(payload.data(), payload.size())) {
-    return make_error(ErrorCode::kInvalidArgument, "a frame of {} bytes is not a PeerMessage",
-                      payload.size());
-  }
-  if (message.has_acknowledged_bytes()) {
-    if (message.acknowledged_bytes() > unacknowledged_output_bytes_) {
-      return make_error(ErrorCode::kInvalidArgument, "acknowledged_bytes is {}; expected at most {}",
-                        message.acknowledged_bytes(), unacknowledged_output_bytes_);
+  Result<> result;
+  const bool is_valid = parser_.parse_message(payload, [&](wire::PeerMessage& message) {
+    if (message.has_acknowledged_bytes()) {
+      result = handle_acknowledgement(message.acknowledged_bytes());
+    } else {
+      unacknowledged_input_bytes_ += kFrameHeaderBytes + payload.size();
+      owner_.deliver_message(peer_, message);
     }
-    unacknowledged_output_bytes_ -= message.acknowledged_bytes();
-    return {};
+  });
+  if (is_valid) return result;
+  return make_error(ErrorCode::kInvalidArgument, "a frame of {} bytes is not a PeerMessage", payload.size());
+}
+
+Result<> PeerConnection::handle_acknowledgement(uint64_t bytes) {
+  if (bytes > unacknowledged_output_bytes_) {
+    return make_error(ErrorCode::kInvalidArgument, "acknowledged_bytes is {}; expected at most {}", bytes,
+                      unacknowledged_output_bytes_);
   }
-  unacknowledged_input_bytes_ += kFrameHeaderBytes + payload.size();
-  owner_.deliver_message(peer_, message);
+  unacknowledged_output_bytes_ -= bytes;
   return {};
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/frame_decoder.h"
+#include "net/message_parser.h"
 #include "net/peer_transport.h"
 #include "net/tls_stream.h"
 
@@ -29,9 +30,10 @@ class PeerConnection final : private TlsStream::Observer {
     virtual void handle_failure(PeerConnection& connection, const std::string& reason) = 0;
   };
 
-  // `owner` and `options` outlive the connection. Call dial() or accept() next.
-  PeerConnection(Owner& owner, const PeerTransportOptions& options, uint64_t process_id)
-      : owner_(owner), options_(options), process_id_(process_id) {}
+  // The references outlive the connection. Call dial() or accept() next.
+  PeerConnection(Owner& owner, MessageParser& parser, const PeerTransportOptions& options,
+                 uint64_t process_id)
+      : owner_(owner), parser_(parser), options_(options), process_id_(process_id) {}
   ~PeerConnection() override { close(); }
 
   void dial(HandshakeQueue& queue, const TlsContext& tls, const Address& address, PeerId peer, Lane lane);
@@ -64,12 +66,14 @@ class PeerConnection final : private TlsStream::Observer {
   void handle_data(std::string_view data) override;
   void handle_close(const std::string& reason) override;
   Result<> handle_frame(std::string_view payload);
+  Result<> handle_acknowledgement(uint64_t bytes);
   Result<> handle_hello_frame(std::string_view payload);
   void write_frame(const google::protobuf::MessageLite& message, size_t size);
   void write_acknowledgement();
   void send_hello(bool is_duplicate = false);
 
   Owner& owner_;
+  MessageParser& parser_;
   const PeerTransportOptions& options_;
   const uint64_t process_id_;
   std::shared_ptr<TlsStream> stream_;

@@ -1,10 +1,12 @@
 #include "net/peer_transport.h"
 
+#include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
 #include <spdlog/spdlog.h>
 
 #include <array>
 
+#include "common/check.h"
 #include "net/host_cache.h"
 #include "net/peer_connection.h"
 #include "net/tcp_listener.h"
@@ -97,8 +99,8 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
     }
   }
 
-  void send(PeerId peer, Lane lane, wire::PeerMessage message) override {
-    if (peer == options_.id) return send_to_self(std::move(message));
+  void send(PeerId peer, Lane lane, const wire::PeerMessage& message) override {
+    if (peer == options_.id) return send_to_self(message);
     const auto entry = peers_.find(peer);
     if (entry == peers_.end()) return;
     Channel& channel = entry->second.get_channel(lane);
@@ -109,7 +111,7 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
     }
     channel.accepted_bytes += kFrameHeaderBytes + size;
     if (channel.sender && channel.sender->is_ready()) return channel.sender->send(message, size);
-    channel.waiting_messages.push_back(std::move(message));
+    channel.waiting_messages.push_back(message);
     channel.waiting_bytes += kFrameHeaderBytes + size;
     open_channel(peer, lane);
   }
@@ -181,20 +183,29 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
     return std::exchange(channel.waiting_messages, {});
   }
 
-  // The queue holds one turn's messages at most.
-  void send_to_self(wire::PeerMessage message) {
-    own_messages_.push_back(std::move(message));
-    if (own_messages_.size() > 1) return;
-    loop_.post(lifetime_.bind([this] {
-      for (wire::PeerMessage& own_message : std::exchange(own_messages_, {})) {
-        deliver_message(options_.id, own_message);
-      }
-    }));
+  // The queue holds one turn's messages at most. Serializing a message is cheaper than copying it.
+  void send_to_self(const wire::PeerMessage& message) {
+    message.AppendToString(&own_messages_);
+    own_message_ends_.push_back(own_messages_.size());
+    if (own_message_ends_.size() == 1) loop_.post(lifetime_.bind([this] { deliver_own_messages(); }));
+  }
+
+  void deliver_own_messages() {
+    const std::string messages = std::exchange(own_messages_, {});
+    own_messages_.reserve(std::min(messages.size(), MessageCache::kMaxBytes));
+    size_t start = 0;
+    for (const size_t end : std::exchange(own_message_ends_, {})) {
+      TWINSTORE_CHECK(parser_.parse_message(
+          std::string_view(messages).substr(start, end - start),
+          [this](wire::PeerMessage& message) { deliver_message(options_.id, message); }));
+      start = end;
+    }
   }
 
   PeerConnection& create_connection() {
     Owner& owner = *this;
-    return *connections_.emplace_back(std::make_unique<PeerConnection>(owner, options_, process_id_));
+    return *connections_.emplace_back(
+        std::make_unique<PeerConnection>(owner, parser_, options_, process_id_));
   }
 
   // The listener reports a connection only once its first bytes have arrived.
@@ -299,7 +310,7 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
     if (message.has_lane_probe()) {
       wire::PeerMessage reply;
       reply.set_lane_probe_reply(message.lane_probe());
-      send(sender, Lane::kData, std::move(reply));
+      send(sender, Lane::kData, reply);
     } else if (message.has_lane_probe_reply()) {
       peers_[sender].probe_tick_count.reset();
     } else if (handler_) {
@@ -346,7 +357,7 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
     for (const PeerId peer : due_peers) {
       wire::PeerMessage probe;
       probe.mutable_lane_probe()->resize(kLaneProbeBytes);
-      send(peer, Lane::kData, std::move(probe));
+      send(peer, Lane::kData, probe);
     }
   }
 
@@ -377,10 +388,12 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
   TlsPeerTransport* secondary_ = nullptr;
   HandshakeQueue handshake_queue_;
   TcpListener listener_;
+  MessageParser parser_;
   // A closed connection stays here until the next tick, so none is destroyed inside its own callback.
   std::vector<std::unique_ptr<PeerConnection>> connections_;
   absl::node_hash_map<PeerId, Peer> peers_;
-  std::vector<wire::PeerMessage> own_messages_;
+  std::string own_messages_;
+  absl::InlinedVector<size_t, 16> own_message_ends_;
   Lifetime lifetime_;
 };
 

@@ -216,7 +216,7 @@ HostedVolume* VolumeHost::find_owner(VolumeId volume) {
 
 HostedVolume* VolumeHost::activate_owner(VolumeId volume) {
   HostedVolume* owner = find_owner(volume);
-  if (owner != nullptr) ticks_.activate(*owner, context_.runtime.now());
+  if (owner != nullptr) ticks_.activate(*owner, context_.runtime.get_task_time());
   return owner;
 }
 

@@ -3,6 +3,7 @@
 #include "cluster/cluster_map.h"
 #include "common/commit_limits.h"
 #include "common/memory_budget.h"
+#include "common/message_cache.h"
 #include "common/runtime.h"
 #include "common/transport.h"
 #include "replication/in_flight_messages.h"
@@ -27,9 +28,15 @@ struct NodeContext {
   CommitLimits commit_limits{};
   MemoryBudget memory{};
   mutable InFlightMessages in_flight{runtime, transport};
+  mutable MessageCache messages{};
+
+  // Returns an empty message to fill and send at once. See MessageCache for the kinds.
+  wire::PeerMessage& reset_message(wire::PeerMessage::KindCase kind) const {
+    return *messages.reset_message(kind);
+  }
 
   void send_to_disk(DiskId disk, Lane lane, wire::PeerMessage message) const {
-    transport.send(map.get_disk(disk).node(), lane, std::move(message));
+    transport.send(map.get_disk(disk).node(), lane, message);
   }
 
   // Whether a read that `asked_disk` has not answered in time must wait instead of going to `next_disk`: the
@@ -50,13 +57,16 @@ struct NodeContext {
 
   // Sends to the owner in this node's map, which handles the message once its own map is as recent.
   // Returns the owner's node, or 0 if there is none.
-  NodeId send_to_owner(VolumeId volume, wire::PeerMessage message) const {
+  NodeId send_to_owner(VolumeId volume, wire::PeerMessage& message) const {
     const wire::VolumeConfig& config = map.get_volume(volume).config();
     if (config.owner() == 0) return 0;
     const NodeId owner = map.get_disk(config.owner()).node();
     message.set_required_revision(std::max(message.required_revision(), config.revision()));
-    transport.send(owner, Lane::kData, std::move(message));
+    transport.send(owner, Lane::kData, message);
     return owner;
+  }
+  NodeId send_to_owner(VolumeId volume, wire::PeerMessage&& message) const {
+    return send_to_owner(volume, message);
   }
 };
 

@@ -19,42 +19,57 @@ bool is_owner_read_reply(wire::PeerMessage::KindCase kind) {
 
 }  // namespace
 
-void InFlightMessages::send_once(const Id& id, Lane lane, wire::PeerMessage message) {
-  if (!contains(id)) send_message(id.receiver, {&id, 1}, lane, std::move(message));
+bool InFlightMessages::contains(const Id& id) {
+  index_recent_entries();
+  return entries_.contains(id);
+}
+
+void InFlightMessages::index_recent_entries() {
+  for (const auto& [id, entry] : recent_entries_) entries_[id] = entry;
+  recent_entries_.clear();
+}
+
+void InFlightMessages::send_once(const Id& id, Lane lane, const wire::PeerMessage& message) {
+  if (!contains(id)) send_message(id.receiver, {&id, 1}, lane, message);
 }
 
 void InFlightMessages::send_message(PeerId receiver, std::span<const Id> ids, Lane lane,
-                                    wire::PeerMessage message) {
+                                    const wire::PeerMessage& message) {
   const size_t backlog_bytes = transport_.get_queued_bytes(receiver, lane);
   const uint64_t start_offset = transport_.get_accepted_bytes(receiver, lane);
-  transport_.send(receiver, lane, std::move(message));
+  transport_.send(receiver, lane, message);
   const size_t queued_bytes = transport_.get_queued_bytes(receiver, lane);
   const bool is_large = queued_bytes > backlog_bytes + MemoryBudget::kSmallBytes;
-  if (!is_large && entries_.size() >= kMaxEntryCount) return;
+  if (!is_large && entries_.size() + recent_entries_.size() >= kMaxEntryCount) return;
   const bool is_backlogged = queued_bytes > MemoryBudget::kSmallBytes;
   const uint64_t end_offset = transport_.get_accepted_bytes(receiver, lane);
   if (transport_.get_unacknowledged_bytes(receiver, lane) == 0) return;
   for (const Id& id : ids) {
     const bool is_read_reply = is_owner_read_reply(id.kind);
     if (!is_backlogged && !is_read_reply && end_offset - start_offset < kMinTrackedBytes) continue;
-    entries_[id] = {.lane = lane,
-                    .end_offset = end_offset,
-                    .retention = is_large || (is_backlogged && is_read_reply) ? kLargeMessageRetention : 0ns,
-                    .last_queued_time = runtime_.now()};
+    recent_entries_.emplace_back(
+        id, Entry{.lane = lane,
+                  .end_offset = end_offset,
+                  .retention = is_large || (is_backlogged && is_read_reply) ? kLargeMessageRetention : 0ns,
+                  .last_queued_time = runtime_.get_task_time()});
   }
+}
+
+bool InFlightMessages::has_ended(const Id& id, Entry& entry, Time now) const {
+  const uint64_t later_bytes = transport_.get_accepted_bytes(id.receiver, entry.lane) - entry.end_offset;
+  if (transport_.get_queued_bytes(id.receiver, entry.lane) > later_bytes) entry.last_queued_time = now;
+  return now > entry.last_queued_time + entry.retention &&
+         transport_.get_unacknowledged_bytes(id.receiver, entry.lane) <= later_bytes;
 }
 
 void InFlightMessages::tick() {
   const Time now = runtime_.now();
-  for (auto next = entries_.begin(); next != entries_.end();) {
-    const auto current = next++;
-    auto& [id, entry] = *current;
-    const uint64_t later_bytes = transport_.get_accepted_bytes(id.receiver, entry.lane) - entry.end_offset;
-    if (transport_.get_queued_bytes(id.receiver, entry.lane) > later_bytes) entry.last_queued_time = now;
-    if (now > entry.last_queued_time + entry.retention &&
-        transport_.get_unacknowledged_bytes(id.receiver, entry.lane) <= later_bytes)
-      entries_.erase(current);
+  for (auto entry = entries_.begin(); entry != entries_.end();)
+    entry = has_ended(entry->first, entry->second, now) ? entries_.erase(entry) : std::next(entry);
+  for (auto& [id, entry] : recent_entries_) {
+    if (!has_ended(id, entry, now)) entries_[id] = entry;
   }
+  recent_entries_.clear();
 }
 
 }  // namespace twinstore

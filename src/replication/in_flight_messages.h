@@ -2,6 +2,7 @@
 
 #include <map>
 #include <span>
+#include <vector>
 
 #include "common/transport.h"
 
@@ -23,11 +24,17 @@ class InFlightMessages {
 
   InFlightMessages(Runtime& runtime, Transport& transport) : runtime_(runtime), transport_(transport) {}
 
-  [[nodiscard]] bool contains(const Id& id) const { return entries_.contains(id); }
+  [[nodiscard]] bool contains(const Id& id);
   // Drops `message` if contains(id).
-  void send_once(const Id& id, Lane lane, wire::PeerMessage message);
+  void send_once(const Id& id, Lane lane, const wire::PeerMessage& message);
+  void send_once(const Id& id, Lane lane, wire::PeerMessage&& message) {
+    send_once(id, lane, std::as_const(message));
+  }
   // Sends one message that answers all of `ids`.
-  void send_message(PeerId receiver, std::span<const Id> ids, Lane lane, wire::PeerMessage message);
+  void send_message(PeerId receiver, std::span<const Id> ids, Lane lane, const wire::PeerMessage& message);
+  void send_message(PeerId receiver, std::span<const Id> ids, Lane lane, wire::PeerMessage&& message) {
+    send_message(receiver, ids, lane, std::as_const(message));
+  }
   void tick();
 
  private:
@@ -40,9 +47,15 @@ class InFlightMessages {
     Time last_queued_time{};
   };
 
+  // Updates `entry`, and returns whether its message has arrived or is lost.
+  bool has_ended(const Id& id, Entry& entry, Time now) const;
+  void index_recent_entries();
+
   Runtime& runtime_;
   Transport& transport_;
   std::map<Id, Entry> entries_;
+  // Most end by the next tick, before any repetition asks for them.
+  std::vector<std::pair<Id, Entry>> recent_entries_;
 };
 
 }  // namespace twinstore

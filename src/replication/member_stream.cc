@@ -48,7 +48,7 @@ void MemberStream::handle_append(wire::Append& append) {
 }
 
 void MemberStream::send_ack(bool needs_restart) {
-  wire::PeerMessage message;
+  wire::PeerMessage& message = context_.reset_message(wire::PeerMessage::kAppendAck);
   wire::AppendAck& ack = *message.mutable_append_ack();
   ack.set_volume(replica_.get_volume());
   ack.set_epoch(epoch_);
@@ -58,7 +58,7 @@ void MemberStream::send_ack(bool needs_restart) {
   ack.set_commit_index(commit_index_);
   ack.set_is_complete(!is_in_sync_ && has_started() && replica_.is_complete());
   ack.set_needs_restart(needs_restart);
-  context_.transport.send(owner_node_, Lane::kData, std::move(message));
+  context_.transport.send(owner_node_, Lane::kData, message);
 }
 
 void MemberStream::tick() {

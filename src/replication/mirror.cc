@@ -119,50 +119,43 @@ void Mirror::restart_stream(Follower* follower) {
   }
 }
 
-Mirror::AddressedAppends Mirror::address_appends(std::span<const Follower> recipients) const {
-  AddressedAppends messages;
-  for (const Follower& recipient : recipients) {
-    const auto shared =
-        std::ranges::find(messages, recipient.relay_node, &AddressedAppends::value_type::first);
-    wire::Append& append =
-        *(shared != messages.end() ? *shared
-                                   : messages.emplace_back(recipient.get_next_hop(), wire::PeerMessage()))
-             .second.mutable_append();
-    if (recipient.relay_node == 0) {
-      append.set_disk(recipient.disk);
-      append.set_incarnation(recipient.incarnation);
-    } else {
-      wire::Append::Recipient& forwarded = *append.add_forwarded_to();
-      forwarded.set_disk(recipient.disk);
-      forwarded.set_incarnation(recipient.incarnation);
-    }
-  }
-  return messages;
-}
-
 void Mirror::send_entries(Follower* follower, LogIndex first_index, LogIndex last_index, bool with_lineage) {
-  const Time now = context_.runtime.now();
+  const Time now = context_.runtime.get_task_time();
   const std::span<Follower> recipients = follower != nullptr ? std::span(follower, 1) : std::span(followers_);
   for (Follower& recipient : recipients) {
     recipient.last_send_time = now;
     if (with_lineage || recipient.synced_index + 1 == first_index) recipient.last_progress_time = now;
   }
-  for (auto& [node, message] : address_appends(recipients)) {
-    message.set_required_revision(config_.revision());
-    wire::Append& append = *message.mutable_append();
-    append.set_volume(replica_.get_volume());
-    append.set_epoch(config_.epoch());
-    append.set_first_index(first_index);
-    append.set_commit_index(get_commit_index());
-    for (LogIndex index = first_index; index <= last_index; ++index) {
-      append.add_entries(*replica_.get_unapplied()[index - get_commit_index() - 1].payload);
+  wire::PeerMessage& message = context_.reset_message(wire::PeerMessage::kAppend);
+  message.set_required_revision(config_.revision());
+  wire::Append& append = *message.mutable_append();
+  append.set_volume(replica_.get_volume());
+  append.set_epoch(config_.epoch());
+  append.set_first_index(first_index);
+  append.set_commit_index(get_commit_index());
+  for (LogIndex index = first_index; index <= last_index; ++index)
+    append.add_entries(*replica_.get_unapplied()[index - get_commit_index() - 1].payload);
+  if (with_lineage) *append.mutable_lineage() = replica_.get_lineage();
+  // Recipients with a relay share the message of the first recipient with that next hop.
+  for (const Follower& recipient : recipients) {
+    const NodeId node = recipient.get_next_hop();
+    const Follower& first = *std::ranges::find(recipients, node, &Follower::get_next_hop);
+    const bool is_direct = recipient.relay_node == 0;
+    if (!is_direct && &first != &recipient) continue;
+    append.set_disk(is_direct ? recipient.disk : 0);
+    append.set_incarnation(is_direct ? recipient.incarnation : 0);
+    append.clear_forwarded_to();
+    for (const Follower& other : recipients) {
+      if (other.relay_node != node || &first != &recipient) continue;
+      wire::Append::Recipient& forwarded = *append.add_forwarded_to();
+      forwarded.set_disk(other.disk);
+      forwarded.set_incarnation(other.incarnation);
     }
-    if (with_lineage) *append.mutable_lineage() = replica_.get_lineage();
     if (follower != nullptr && !append.entries().empty()) {
       const InFlightMessages::Id id = make_restart_id(*follower);
-      context_.in_flight.send_message(node, {&id, 1}, Lane::kData, std::move(message));
+      context_.in_flight.send_message(node, {&id, 1}, Lane::kData, message);
     } else {
-      context_.transport.send(node, Lane::kData, std::move(message));
+      context_.transport.send(node, Lane::kData, message);
     }
   }
 }
@@ -174,7 +167,7 @@ void Mirror::handle_ack(const wire::AppendAck& ack) {
     TWINSTORE_PROBE("mirror.ignore_outdated_ack");
     return;
   }
-  const Time now = context_.runtime.now();
+  const Time now = context_.runtime.get_task_time();
   if (ack.needs_restart()) {
     // Every message after a lost one asks for a restart; one restart answers them all.
     if (now - follower->last_progress_time >= kTickInterval &&
@@ -256,14 +249,18 @@ void Mirror::fill_report(wire::VolumeReport& report) const {
 }
 
 void forward_append(const NodeContext& context, wire::PeerMessage& message) {
+  wire::Append& append = *message.mutable_append();
+  const DiskId own_disk = append.disk();
+  const Incarnation own_incarnation = append.incarnation();
   google::protobuf::RepeatedPtrField<wire::Append::Recipient> recipients;
-  recipients.Swap(message.mutable_append()->mutable_forwarded_to());
+  recipients.Swap(append.mutable_forwarded_to());
   for (const wire::Append::Recipient& recipient : recipients) {
-    wire::PeerMessage forwarded = message;
-    forwarded.mutable_append()->set_disk(recipient.disk());
-    forwarded.mutable_append()->set_incarnation(recipient.incarnation());
-    context.send_to_disk(recipient.disk(), Lane::kData, std::move(forwarded));
+    append.set_disk(recipient.disk());
+    append.set_incarnation(recipient.incarnation());
+    context.transport.send(context.map.get_disk(recipient.disk()).node(), Lane::kData, message);
   }
+  append.set_disk(own_disk);
+  append.set_incarnation(own_incarnation);
 }
 
 }  // namespace twinstore

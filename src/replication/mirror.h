@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <span>
 #include <vector>
 
@@ -27,6 +25,7 @@ class Mirror {
   void announce_commit();
   void tick();
 
+  [[nodiscard]] VolumeId get_volume() const { return replica_.get_volume(); }
   [[nodiscard]] Epoch get_first_epoch() const { return first_epoch_; }
   // Whether the state machine has applied everything that earlier owners committed.
   [[nodiscard]] bool is_serving() const { return is_serving_; }
@@ -59,10 +58,6 @@ class Mirror {
     [[nodiscard]] NodeId get_next_hop() const { return relay_node != 0 ? relay_node : node; }
   };
 
-  using AddressedAppends = absl::InlinedVector<std::pair<NodeId, wire::PeerMessage>, 3>;
-
-  // One empty Append for each next hop. Recipients with a relay share the relay's.
-  [[nodiscard]] AddressedAppends address_appends(std::span<const Follower> recipients) const;
   LogEntry append_locally(std::string command);
   // A null `follower` means all of them.
   void restart_stream(Follower* follower);

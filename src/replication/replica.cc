@@ -11,9 +11,9 @@ namespace {
 
 constexpr Duration kCheckpointInterval = 1s;
 constexpr size_t kCheckpointBytes = 1 << 20;
-// Each checkpoint rewrites the header, which is large on a busy volume, so it carries this many times as
-// many bytes of cells.
-constexpr size_t kCellBytesPerHeaderByte = 4;
+// Each checkpoint rewrites the header, which is large on a busy commit log, so it follows this many times as
+// many bytes of cells or records.
+constexpr size_t kCellBytesPerHeaderByte = 16;
 // One event applies all that one read returns, and live writes wait meanwhile.
 // The reads grow only while the replay falls behind.
 constexpr size_t kMinLoadBytes = 32 << 10;
@@ -256,7 +256,9 @@ void Replica::write_checkpoint(Task on_visible) {
   cells_.write_to_store(make_header(), applied_.index, std::move(on_visible));
   // A commit log's header holds its unreleased records, and can be large.
   next_checkpoint_time_ =
-      runtime_.now() + draw_interval(runtime_, kCheckpointInterval * (1 + header_bytes_ / kCheckpointBytes));
+      runtime_.now() +
+      draw_interval(runtime_,
+                    kCheckpointInterval * (1 + kCellBytesPerHeaderByte * header_bytes_ / kCheckpointBytes));
 }
 
 const wire::ReplicaHeader::Staging* Replica::find_staging() const {

@@ -18,8 +18,8 @@ char* store_integer(char* output, T value) {
 
 template <typename T>
 void append_integer(std::string& output, T value) {
-  output.resize(output.size() + sizeof(T));
-  store_integer(&output[output.size() - sizeof(T)], value);
+  value = boost::endian::native_to_big(value);
+  output.append(reinterpret_cast<const char*>(&value), sizeof(T));
 }
 
 template <typename T>

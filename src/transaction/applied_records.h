@@ -22,7 +22,10 @@ class AppliedRecords {
   void add_commit(const wire::Commit& commit) {
     LogRecords& records = logs_[commit.log()];
     auto& timestamps = records.timestamps;
-    timestamps.insert(std::ranges::upper_bound(timestamps, commit.timestamp()), commit.timestamp());
+    timestamps.push_back(commit.timestamp());
+    // A log's records rarely overtake each other.
+    for (auto* entry = &timestamps.back(); entry != timestamps.data() && entry[-1] > *entry; --entry)
+      std::swap(entry[-1], *entry);
     if (commit.floor() <= records.floor) return;
     records.floor = commit.floor();
     timestamps.erase(timestamps.begin(), std::ranges::lower_bound(timestamps, records.floor));

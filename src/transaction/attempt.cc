@@ -24,17 +24,34 @@ Result<> check_restores(const ClusterMap& map, const wire::Lock& lock) {
   return {};
 }
 
+void send_vote_message(const OwnerContext& owner, NodeId coordinator, VolumeId log, AttemptId attempt,
+                       wire::PeerMessage& message) {
+  const wire::VolumeConfig& config = owner.mirror.get_config();
+  wire::Vote& vote = *message.mutable_vote();
+  vote.set_log(log);
+  vote.set_attempt_id(static_cast<uint64_t>(attempt));
+  vote.set_volume(owner.volume);
+  vote.set_epoch(config.epoch());
+  vote.set_tenure(config.owner_since_epoch());
+  // The coordinator compares the tenure with its own map.
+  message.set_required_revision(config.revision());
+  if (vote.results().empty()) return owner.node.transport.send(coordinator, Lane::kData, message);
+  // A vote with results can be large.
+  owner.node.in_flight.send_once({coordinator, wire::PeerMessage::kVote, owner.volume, vote.attempt_id()},
+                                 Lane::kData, message);
+}
+
 }  // namespace
 
 Attempt::Attempt(OwnerContext& owner, CommitWriter& writer, Listener& listener, NodeId coordinator,
-                 wire::Lock lock)
+                 wire::Lock&& lock)
     : owner_(owner),
       writer_(writer),
       listener_(listener),
       coordinator_(coordinator),
       lock_(std::move(lock)),
       records_(owner.records, lock_),
-      start_time_(owner.node.runtime.now()),
+      start_time_(owner.node.runtime.get_task_time()),
       queried_tenure_{lock_.log_tenure()} {
   rank = {lock_.is_promoted() ? static_cast<uint32_t>(WorkClass::kCounter) : lock_.priority(), lock_.age(),
           lock_.attempt_id()};
@@ -71,26 +88,23 @@ void Attempt::finish_check() {
   has_voted = true;
   timestamp_ = owner_.clock.generate_timestamp();
   owner_.vote_timestamps.insert(timestamp_);
-  start_time_ = owner_.node.runtime.now();
+  start_time_ = owner_.node.runtime.get_task_time();
   query_time_ = start_time_ + kQueryInterval;
   send_approval();
 }
 
 void Attempt::send_approval() const {
-  wire::Vote vote;
+  wire::PeerMessage& message = owner_.node.reset_message(wire::PeerMessage::kVote);
+  wire::Vote& vote = *message.mutable_vote();
   vote.set_timestamp(timestamp_);
   vote.set_durability(durability_);
-  *vote.mutable_results() = records_.get_results();
+  vote.mutable_results()->MergeFrom(records_.get_results());
   if (!records_.get_error().empty()) vote.set_error(records_.get_error());
-  send_vote(std::move(vote));
-}
-
-void Attempt::send_vote(wire::Vote vote) const {
-  twinstore::send_vote(owner_, coordinator_, lock_.log(), AttemptId{lock_.attempt_id()}, std::move(vote));
+  send_vote_message(owner_, coordinator_, lock_.log(), AttemptId{lock_.attempt_id()}, message);
 }
 
 void Attempt::refuse(wire::Vote vote) {
-  send_vote(std::move(vote));
+  send_vote(owner_, coordinator_, lock_.log(), AttemptId{lock_.attempt_id()}, std::move(vote));
   finish();
 }
 
@@ -115,10 +129,7 @@ void Attempt::handle_decision(wire::Decision& decision) {
     records_.cancel();
     lock_.clear_mutations();
   }
-  commit_.set_log(decision.log());
-  commit_.set_timestamp(decision.timestamp());
-  commit_.set_floor(decision.floor());
-  commit_.set_outcome(std::move(*decision.mutable_outcome()));
+  decision_ = {decision.timestamp(), decision.floor(), decision.outcome()};
   if (!LockTable::has_predecessor(*this)) return write_if_ordered();
   TWINSTORE_PROBE("attempt.defer_commit");
   owner_.locks.mark_ordered(*this);
@@ -127,10 +138,15 @@ void Attempt::handle_decision(wire::Decision& decision) {
 void Attempt::write_if_ordered() {
   if (stage_ != Stage::kCommitted || LockTable::has_predecessor(*this)) return;
   records_.hand_over_adds();
-  commit_.set_transaction_id(std::move(*lock_.mutable_transaction_id()));
-  copy_outcome_suffixes(lock_, commit_);
-  commit_.set_mutations(std::move(*lock_.mutable_mutations()));
-  writer_.write_commit(std::move(commit_));
+  wire::Commit commit;
+  commit.set_log(lock_.log());
+  commit.set_timestamp(decision_.timestamp);
+  commit.set_floor(decision_.floor);
+  if (!decision_.outcome.empty()) commit.set_outcome(std::move(decision_.outcome));
+  copy_outcome_suffixes(lock_, commit);
+  commit.set_allocated_transaction_id(lock_.release_transaction_id());
+  commit.set_allocated_mutations(lock_.release_mutations());
+  writer_.write_commit(std::move(commit));
   finish();
 }
 
@@ -191,21 +207,9 @@ bool Attempt::has_overdue_predecessor(Time now) const {
 
 void send_vote(const OwnerContext& owner, NodeId coordinator, VolumeId log, AttemptId attempt,
                wire::Vote vote) {
-  vote.set_log(log);
-  vote.set_attempt_id(static_cast<uint64_t>(attempt));
-  vote.set_volume(owner.volume);
-  vote.set_epoch(owner.mirror.get_config().epoch());
-  vote.set_tenure(owner.mirror.get_config().owner_since_epoch());
   wire::PeerMessage message;
-  // The coordinator compares the tenure with its own map.
-  message.set_required_revision(owner.mirror.get_config().revision());
   *message.mutable_vote() = std::move(vote);
-  if (message.vote().results().empty())
-    return owner.node.transport.send(coordinator, Lane::kData, std::move(message));
-  // A vote with results can be large.
-  owner.node.in_flight.send_once(
-      {coordinator, wire::PeerMessage::kVote, owner.volume, static_cast<uint64_t>(attempt)}, Lane::kData,
-      std::move(message));
+  send_vote_message(owner, coordinator, log, attempt, message);
 }
 
 }  // namespace twinstore

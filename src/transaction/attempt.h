@@ -17,7 +17,8 @@ class Attempt final : public LockRequest {
     virtual void handle_finished_attempt(AttemptId id) = 0;
   };
 
-  Attempt(OwnerContext& owner, CommitWriter& writer, Listener& listener, NodeId coordinator, wire::Lock lock);
+  Attempt(OwnerContext& owner, CommitWriter& writer, Listener& listener, NodeId coordinator,
+          wire::Lock&& lock);
 
   void start();
   // Repeats the vote if there is one. Otherwise `stops_waiting` refuses an attempt that waits for locks.
@@ -44,7 +45,6 @@ class Attempt final : public LockRequest {
   enum class Stage : uint8_t { kWaitingForCredit, kLocking, kChecking, kVoted, kCommitted, kFinished };
 
   void finish_check();
-  void send_vote(wire::Vote vote) const;
   void send_approval() const;
   void send_notice(wire::HolderNotice::Kind kind) const;
   void refuse(wire::Vote vote);
@@ -70,7 +70,11 @@ class Attempt final : public LockRequest {
   // The log's tenure when it was last asked.
   Tenure queried_tenure_;
   // From the decision until no other attempt holds one of its keys before it.
-  wire::Commit commit_;
+  struct {
+    Timestamp timestamp = 0;
+    Timestamp floor = 0;
+    std::string outcome;
+  } decision_;
 };
 
 // Completes `vote` with its addresses.

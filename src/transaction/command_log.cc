@@ -5,17 +5,22 @@
 namespace twinstore {
 namespace {
 
-// A node's logs propose together at multiples of this, so that they share packets and syncs.
+// Each log proposes at its own phase of this. Applying all volumes' entries at once would hold up commits.
 constexpr Duration kLazyFlushInterval = 60ms;
-constexpr size_t kInitialBatchBytes = 1000;
-constexpr size_t kMaxBatchBytes = 256 << 10;
+// Applying an entry of this size takes about 100 us.
+constexpr size_t kMaxBatchBytes = 32 << 10;
 
 }  // namespace
 
+CommandLog::CommandLog(Runtime& runtime, Mirror& mirror)
+    : runtime_(runtime),
+      mirror_(mirror),
+      phase_(kTickInterval * (mirror.get_volume() % (kLazyFlushInterval / kTickInterval))) {}
+
 void CommandLog::add_command(CommandKind kind, const google::protobuf::MessageLite& message) {
   if (batch_.empty()) {
-    flush_time_ = (runtime_.now() / kLazyFlushInterval + 1) * kLazyFlushInterval;
-    batch_.reserve(kInitialBatchBytes);
+    const Time now = runtime_.get_task_time();
+    flush_time_ = now + kLazyFlushInterval - (now + phase_) % kLazyFlushInterval;
   }
   append_command(batch_, kind, message);
   if (batch_.size() >= kMaxBatchBytes) flush();
@@ -34,8 +39,11 @@ void CommandLog::flush_soon() {
 
 void CommandLog::flush() {
   if (batch_.empty()) return;
-  last_proposal_time_ = runtime_.now();
+  last_proposal_time_ = runtime_.get_task_time();
+  const size_t size = batch_.size();
   mirror_.propose(std::exchange(batch_, {}));
+  // The next batch is likely to be of a similar size.
+  batch_.reserve(std::min(size, kMaxBatchBytes) * 5 / 4);
 }
 
 void CommandLog::tick() {

@@ -9,7 +9,7 @@ namespace twinstore {
 // lazily, tens of milliseconds at a time.
 class CommandLog {
  public:
-  CommandLog(Runtime& runtime, Mirror& mirror) : runtime_(runtime), mirror_(mirror) {}
+  CommandLog(Runtime& runtime, Mirror& mirror);
 
   void add_command(CommandKind kind, const google::protobuf::MessageLite& message);
   // Proposes the commands added so far, together with any added in this turn of the event loop, or
@@ -22,6 +22,8 @@ class CommandLog {
 
   Runtime& runtime_;
   Mirror& mirror_;
+  // Of the lazy proposals.
+  const Duration phase_;
 
   std::string batch_;
   Time flush_time_{};

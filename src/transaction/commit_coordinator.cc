@@ -62,9 +62,8 @@ wire::CommitResult make_failed_result(const Error& error) {
 }
 
 CommitCoordinator::Part* CommitCoordinator::Transaction::find_part(VolumeId volume) {
-  const auto part =
-      std::ranges::lower_bound(parts, volume, {}, [](const Part& other) { return other.lock->volume(); });
-  return part != parts.end() && part->lock->volume() == volume ? &*part : nullptr;
+  auto* const part = std::ranges::lower_bound(parts, volume, {}, &Part::volume);
+  return part != parts.end() && part->volume == volume ? part : nullptr;
 }
 
 CommitCoordinator::CommitCoordinator(const NodeContext& context, HybridClock& clock, VolumeId log,
@@ -92,9 +91,9 @@ void CommitCoordinator::start_attempt(TransactionPointer transaction) {
     if (transaction->failure && !has_name_cell(lock)) continue;
     if (const Result<> available = check_volume_available(context_, lock.volume(), true); !available)
       return transaction->done(make_failed_result(available.error()));
-    transaction->parts.push_back({.lock = &lock});
+    transaction->parts.push_back({.volume = lock.volume(), .lock = &lock});
   }
-  std::ranges::sort(transaction->parts, {}, [](const Part& part) { return part.lock->volume(); });
+  std::ranges::sort(transaction->parts, {}, &Part::volume);
   transaction->missing_vote_count = transaction->parts.size();
   const wire::TransactionPlan& plan = *transaction->plan;
   transaction->charge = {transaction->failure
@@ -107,16 +106,15 @@ void CommitCoordinator::start_attempt(TransactionPointer transaction) {
 
 const CommitCoordinator::Part* CommitCoordinator::find_part_without_room(
     const Transaction& transaction) const {
-  const auto part = std::ranges::find_if(transaction.parts, [&](const Part& other) {
-    return !log_.get_space().has_volume_room(other.lock->volume(), transaction.charge);
+  const auto* part = std::ranges::find_if(transaction.parts, [&](const Part& other) {
+    return !log_.get_space().has_volume_room(other.volume, transaction.charge);
   });
-  return part == transaction.parts.end() ? nullptr : &*part;
+  return part == transaction.parts.end() ? nullptr : part;
 }
 
 void CommitCoordinator::free_reserved_space(const Transaction& transaction) {
   log_.get_space().remove_bytes(transaction.charge.bytes);
-  for (const Part& part : transaction.parts)
-    log_.get_space().refund_volume(part.lock->volume(), transaction.charge);
+  for (const Part& part : transaction.parts) log_.get_space().refund_volume(part.volume, transaction.charge);
 }
 
 void CommitCoordinator::try_locking(Transaction& transaction) {
@@ -125,13 +123,16 @@ void CommitCoordinator::try_locking(Transaction& transaction) {
   if (find_part_without_room(transaction) != nullptr)
     return TWINSTORE_PROBE("coordinator.wait_for_volume_space");
   space.add_bytes(transaction.charge.bytes);
-  for (const Part& part : transaction.parts) space.charge_volume(part.lock->volume(), transaction.charge);
+  for (const Part& part : transaction.parts) space.charge_volume(part.volume, transaction.charge);
   transaction.stage = Stage::kLocking;
-  const Duration remaining = transaction.request.deadline - context_.runtime.now();
+  const Duration remaining = transaction.request.deadline - context_.runtime.get_task_time();
   for (Part& part : transaction.parts) {
-    wire::PeerMessage message;
+    wire::PeerMessage& message = context_.reset_message(wire::PeerMessage::kLock);
     message.set_required_revision(mirror_.get_config().revision());
-    wire::Lock& lock = *message.mutable_lock() = *part.lock;
+    wire::Lock& lock = *message.mutable_lock();
+    lock.MergeFrom(*part.lock);
+    if (!lock.mutations().empty() || !lock.outcome_suffixes().empty())
+      lock.set_transaction_id(transaction.plan->transaction_id());
     if (transaction.failure) {
       lock.clear_conditions();
       lock.clear_mutations();
@@ -144,7 +145,7 @@ void CommitCoordinator::try_locking(Transaction& transaction) {
     lock.set_is_promoted(transaction.locked_volume != 0);
     lock.set_locks_adds_exclusively(transaction.locks_adds_exclusively);
     lock.set_lock_timeout_ms(std::max<int64_t>(0, remaining / 1ms * kLockTimePercent / 100));
-    part.call.send(context_, lock.volume(), std::move(message));
+    part.call.send(context_, part.volume, message);
   }
   // A failed check without a transaction id has nothing to lock.
   if (transaction.parts.empty()) append_record(transaction);
@@ -155,7 +156,7 @@ void CommitCoordinator::send_probe(const Transaction& transaction, Part& part) {
   wire::PeerMessage message;
   message.set_required_revision(mirror_.get_config().revision());
   wire::LockProbe& probe = *message.mutable_lock_probe();
-  probe.set_volume(part.lock->volume());
+  probe.set_volume(part.volume);
   probe.set_log(log_.get_id());
   probe.set_attempt_id(static_cast<uint64_t>(transaction.attempt));
   probe.set_stops_waiting(transaction.is_wounded);
@@ -224,8 +225,8 @@ bool CommitCoordinator::has_current_owners(const Transaction& transaction) const
       !is_current(transaction.failure->volume(), Tenure{transaction.failure->tenure()}))
     return false;
   return std::ranges::all_of(transaction.parts, [&](const Part& part) {
-    return part.tenure ? is_current(part.lock->volume(), *part.tenure)
-                       : !part.call.has_owner_changed(context_, part.lock->volume());
+    return part.tenure ? is_current(part.volume, *part.tenure)
+                       : !part.call.has_owner_changed(context_, part.volume);
   });
 }
 
@@ -238,18 +239,18 @@ void CommitCoordinator::append_record(Transaction& transaction) {
   transaction.timestamp = clock_.generate_timestamp();
   free_reserved_space(transaction);
 
-  auto record = std::make_unique<wire::CommitRecord>();
-  record->set_timestamp(transaction.timestamp);
-  record->set_attempt_id(static_cast<uint64_t>(transaction.attempt));
-  record->set_is_deferrable(transaction.charge.is_deferrable);
-  record->set_transaction_id(transaction.plan->parts(0).transaction_id());
+  wire::CommitRecord& record = record_;
+  record.set_timestamp(transaction.timestamp);
+  record.set_attempt_id(static_cast<uint64_t>(transaction.attempt));
+  record.set_is_deferrable(transaction.charge.is_deferrable);
+  record.set_transaction_id(transaction.plan->transaction_id());
   if (transaction.failure) {
-    *record->mutable_outcome() = make_failed_outcome(*transaction.plan, *transaction.failure);
+    *record.mutable_outcome() = make_failed_outcome(*transaction.plan, *transaction.failure);
   } else {
-    *record->mutable_outcome() = transaction.plan->outcome();
-    record->mutable_outcome()->clear_attempt();
-    record->mutable_outcome()->clear_request_hash();
-    v1::CommitResponse& response = *record->mutable_outcome()->mutable_response() =
+    *record.mutable_outcome() = transaction.plan->outcome();
+    record.mutable_outcome()->clear_attempt();
+    record.mutable_outcome()->clear_request_hash();
+    v1::CommitResponse& response = *record.mutable_outcome()->mutable_response() =
         std::move(transaction.response);
     response.set_outcome(v1::OUTCOME_COMMITTED);
     response.set_version(transaction.timestamp);
@@ -258,20 +259,21 @@ void CommitCoordinator::append_record(Transaction& transaction) {
     std::ranges::sort(response.mutable_results()->pointer_begin(), response.mutable_results()->pointer_end(),
                       {}, [](const v1::AddResult* result) -> const std::string& { return result->key(); });
   }
-  record->mutable_parts()->Reserve(static_cast<int>(transaction.parts.size()));
   for (const Part& part : transaction.parts) {
-    wire::CommitRecord::Part& logged = *record->add_parts();
-    logged.set_volume(part.lock->volume());
+    wire::CommitRecord::Part& logged = *record.add_parts();
+    logged.set_volume(part.volume);
     logged.set_vote_epoch(part.vote_epoch);
     logged.set_stores_outcome(!part.lock->outcome_suffixes().empty());
     copy_outcome_suffixes(*part.lock, logged);
     if (!transaction.failure) logged.set_mutations(part.lock->mutations());
     if (part.is_contended) send_decision(transaction.attempt, logged.volume(), transaction.timestamp);
   }
-  log_.append(std::move(record));
+  log_.append(record);
+  if (static_cast<size_t>(record.GetCachedSize()) > MessageCache::kMaxBytes) record = wire::CommitRecord();
+  record.Clear();
 }
 
-void CommitCoordinator::handle_commit(AttemptId attempt, wire::StoredOutcome outcome) {
+void CommitCoordinator::handle_commit(AttemptId attempt, wire::StoredOutcome& outcome) {
   const auto entry = attempts_.extract(attempt);
   if (entry.empty()) return;
   Transaction& transaction = *entry.mapped();
@@ -289,7 +291,7 @@ void CommitCoordinator::handle_commit(AttemptId attempt, wire::StoredOutcome out
 CommitCoordinator::TransactionPointer CommitCoordinator::end_attempt(Transaction& transaction) {
   if (transaction.stage == Stage::kLocking) {
     free_reserved_space(transaction);
-    for (const Part& part : transaction.parts) send_decision(transaction.attempt, part.lock->volume(), 0);
+    for (const Part& part : transaction.parts) send_decision(transaction.attempt, part.volume, 0);
   }
   return std::move(attempts_.extract(transaction.attempt).mapped());
 }
@@ -341,18 +343,17 @@ Result<> CommitCoordinator::check_progress(const Transaction& transaction, Time 
   if (transaction.stage == Stage::kWaitingForSpace && is_late) {
     const Part* part = find_part_without_room(transaction);
     return tl::unexpected(part != nullptr
-                              ? make_backlog_error(part->lock->volume())
+                              ? make_backlog_error(part->volume)
                               : make_busy_error(fmt::format("commit log {} is full", log_.get_id())));
   }
   for (const Part& part : transaction.parts) {
     if (part.tenure) continue;
-    if (Result<> available = check_volume_available(context_, part.lock->volume(), true); !available)
+    if (Result<> available = check_volume_available(context_, part.volume, true); !available)
       return available;
-    if (is_late && part.lock->volume() == transaction.locked_volume)
+    if (is_late && part.volume == transaction.locked_volume)
       return tl::unexpected(make_locked_error(transaction.locked_volume));
     if (is_late)
-      return make_error(ErrorCode::kUnavailable, "volume {} did not answer before the deadline",
-                        part.lock->volume());
+      return make_error(ErrorCode::kUnavailable, "volume {} did not answer before the deadline", part.volume);
   }
   return {};
 }
@@ -370,8 +371,7 @@ void CommitCoordinator::tick_transaction(Transaction& transaction, Time now) {
     return retry_attempt(end_attempt(transaction), {ErrorCode::kUnavailable, "a volume changed its owner"});
   }
   for (Part& part : transaction.parts) {
-    if (!part.tenure && part.call.needs_resend(context_, part.lock->volume(), now))
-      send_probe(transaction, part);
+    if (!part.tenure && part.call.needs_resend(context_, part.volume, now)) send_probe(transaction, part);
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <absl/container/btree_map.h>
 
 #include "transaction/commit_log.h"
 #include "transaction/owner_call.h"
@@ -31,6 +31,7 @@ class CommitCoordinator {
   enum class Stage : uint8_t { kWaitingForSpace, kLocking, kAppended };
 
   struct Part {
+    VolumeId volume = 0;
     const wire::Lock* lock = nullptr;
     OwnerCall call;
     // Of the owner that voted.
@@ -54,7 +55,7 @@ class CommitCoordinator {
     AttemptId attempt{};
     Stage stage = Stage::kWaitingForSpace;
     // Sorted by volume.
-    std::vector<Part> parts;
+    absl::InlinedVector<Part, 8> parts;
     size_t missing_vote_count = 0;
     // It holds this space in the log while it is locking.
     CommitLogSpace::Charge charge;
@@ -76,7 +77,7 @@ class CommitCoordinator {
   void send_decision(AttemptId attempt, VolumeId volume, Timestamp tentative_timestamp) const;
   [[nodiscard]] bool has_current_owners(const Transaction& transaction) const;
   void append_record(Transaction& transaction);
-  void handle_commit(AttemptId attempt, wire::StoredOutcome outcome);
+  void handle_commit(AttemptId attempt, wire::StoredOutcome& outcome);
   // Ends the current attempt, which is aborted unless it was appended.
   TransactionPointer end_attempt(Transaction& transaction);
   void retry_attempt(TransactionPointer transaction, const Error& error);
@@ -89,7 +90,9 @@ class CommitCoordinator {
   const Mirror& mirror_;
   CommitLog log_;
   uint64_t next_attempt_;
-  std::map<AttemptId, TransactionPointer> attempts_;
+  absl::btree_map<AttemptId, TransactionPointer> attempts_;
+  // Reused, so that its buffers are allocated once.
+  wire::CommitRecord record_;
 };
 
 wire::CommitResult make_failed_result(const Error& error);

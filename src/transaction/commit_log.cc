@@ -8,11 +8,21 @@ namespace {
 
 constexpr Duration kResendInterval = 1s;
 
-CommitLogSpace::Charge get_charge(const wire::CommitRecord& record) {
-  return {estimate_record_bytes(record), record.is_deferrable()};
-}
-
 }  // namespace
+
+CommitLog::Delivery::Delivery(const wire::CommitRecord& record)
+    : timestamp(record.timestamp()),
+      attempt{record.attempt_id()},
+      charge{estimate_record_bytes(record), record.is_deferrable()},
+      max_durability(record.outcome().response().durability()),
+      is_failure(record.outcome().response().outcome() != v1::OUTCOME_COMMITTED),
+      has_results(!record.outcome().response().results().empty()) {
+  for (const wire::CommitRecord::Part& part : record.parts()) {
+    parts.push_back({.volume = part.volume(),
+                     .stores_outcome = part.stores_outcome(),
+                     .is_written = part.stores_outcome() || !part.mutations().empty()});
+  }
+}
 
 CommitLog::CommitLog(const NodeContext& node, HybridClock& clock, VolumeId id, Mirror& mirror,
                      CommitLogState& state, CommitCallback on_commit)
@@ -26,124 +36,130 @@ CommitLog::CommitLog(const NodeContext& node, HybridClock& clock, VolumeId id, M
   state_.set_observer(this);
   clock.observe(state_.get_max_version());
   for (const auto& [timestamp, serialized] : state_.get_records()) {
-    auto record = std::make_unique<const wire::CommitRecord>(parse_stored<wire::CommitRecord>(serialized));
     TWINSTORE_PROBE("commit_log.inherit_record");
-    charge_record(*record);
-    start_delivery(std::move(record));
+    const Delivery& delivery = start_delivery(Delivery(parse_stored<wire::CommitRecord>(serialized)));
+    charge_record(delivery);
+    std::optional<CommittedOutcome> outcome;
+    for (const DeliveredPart& part : delivery.parts) send_decision(delivery, part, outcome);
   }
 }
 
 CommitLog::~CommitLog() { state_.set_observer(nullptr); }
 
-void CommitLog::charge_record(const wire::CommitRecord& record) {
-  const CommitLogSpace::Charge charge = get_charge(record);
-  space_.add_bytes(charge.bytes);
-  for (const wire::CommitRecord::Part& part : record.parts()) space_.charge_volume(part.volume(), charge);
+void CommitLog::charge_record(const Delivery& delivery) {
+  space_.add_bytes(delivery.charge.bytes);
+  for (const DeliveredPart& part : delivery.parts) space_.charge_volume(part.volume, delivery.charge);
 }
 
-void CommitLog::append(RecordPointer record) {
-  charge_record(*record);
-  commands_.add_command(CommandKind::kRecord, *record);
+void CommitLog::append(wire::CommitRecord& record) {
+  commands_.add_command(CommandKind::kRecord, record);
   commands_.flush_soon();
-  uncommitted_.push_back(std::move(record));
+  UncommittedRecord& added = uncommitted_.emplace_back(
+      UncommittedRecord{.delivery = Delivery(record), .outcome_cell_count = count_outcome_cells(record)});
+  added.outcome.Swap(record.mutable_outcome());
+  charge_record(added.delivery);
 }
 
 void CommitLog::commit_next_record() {
   TWINSTORE_CHECK(!uncommitted_.empty());
-  const wire::CommitRecord& record = *uncommitted_.front();
-  durability_.record_commit(record.timestamp());
-  wire::StoredOutcome outcome =
-      start_delivery(std::move(uncommitted_.front())).make_outcome(record.outcome());
+  UncommittedRecord& record = uncommitted_.front();
+  durability_.record_commit(record.delivery.timestamp);
+  const Delivery& delivery = start_delivery(std::move(record.delivery));
+  std::optional<CommittedOutcome> outcome(std::in_place, std::move(record.outcome), record.outcome_cell_count,
+                                          delivery.log_durability);
   uncommitted_.pop_front();
-  for (; !barriers_.empty() && barriers_.front().timestamp <= record.timestamp(); barriers_.pop_front())
+  for (const DeliveredPart& part : delivery.parts) send_decision(delivery, part, outcome);
+  for (; !barriers_.empty() && barriers_.front().timestamp <= delivery.timestamp; barriers_.pop_front())
     answer_barrier(barriers_.front().sender, barriers_.front().request);
-  on_commit_(AttemptId{record.attempt_id()}, std::move(outcome));
+  on_commit_(delivery.attempt, outcome->get_whole());
 }
 
-CommitLog::Delivery& CommitLog::start_delivery(RecordPointer record) {
-  const Timestamp timestamp = record->timestamp();
+CommitLog::Delivery& CommitLog::start_delivery(Delivery delivery) {
+  TWINSTORE_CHECK(deliveries_.empty() || deliveries_.back().timestamp < delivery.timestamp);
   // A former owner may have known more, so this is a lower bound (D1).
-  const v1::Durability durability = durability_.get_durability(timestamp);
-  Delivery& delivery =
-      deliveries_.try_emplace(deliveries_.end(), timestamp, std::move(record), durability)->second;
-  delivery.charge = get_charge(*delivery.record);
-  delivery.resend_time = node_.runtime.now() + kResendInterval;
-  for (const wire::CommitRecord::Part& part : delivery.record->parts()) {
-    delivery.waiting_volumes.push_back(part.volume());
-    unapplied_.emplace(part.volume(), timestamp);
-    send_decision(delivery, part);
-  }
-  return delivery;
+  delivery.log_durability = durability_.get_durability(delivery.timestamp);
+  delivery.resend_time = node_.runtime.get_task_time() + kResendInterval;
+  for (const DeliveredPart& part : delivery.parts) unapplied_[part.volume].push_back(delivery.timestamp);
+  return deliveries_.emplace_back(std::move(delivery));
 }
 
-void CommitLog::send_decision(const Delivery& delivery, const wire::CommitRecord::Part& part) const {
+CommittedRecord CommitLog::read_record(const Delivery& delivery) const {
+  return {state_.get_records().at(delivery.timestamp), delivery.log_durability};
+}
+
+void CommitLog::send_decision(const Delivery& delivery, const DeliveredPart& part,
+                              std::optional<CommittedOutcome>& outcome) {
   // The previous owner's map may have had a keyspace that a rolled-back map lacks.
-  if (node_.map.find_volume(part.volume()) == nullptr) return;
-  const Timestamp timestamp = delivery.record->timestamp();
+  if (node_.map.find_volume(part.volume) == nullptr) return;
   // A decision with results can be large.
-  const bool has_results = part.stores_outcome() && !delivery.record->outcome().response().results().empty();
+  const bool has_results = part.stores_outcome && delivery.has_results;
   InFlightMessages::Id message_id{.kind = wire::PeerMessage::kDecision,
-                                  .volume = part.volume(),
-                                  .call_id = delivery.record->attempt_id()};
+                                  .volume = part.volume,
+                                  .call_id = static_cast<uint64_t>(delivery.attempt)};
   if (has_results) {
-    message_id.receiver = node_.map.find_owner_node(part.volume());
+    message_id.receiver = node_.map.find_owner_node(part.volume);
     if (message_id.receiver == 0 || node_.in_flight.contains(message_id)) return;
   }
-  wire::PeerMessage message;
-  wire::Decision& decision = *message.mutable_decision() = delivery.make_decision(id_, part.volume());
-  if (const auto first = unapplied_.lower_bound({part.volume(), 0});
-      first != unapplied_.end() && first->first == part.volume()) {
-    decision.set_floor(first->second);
+  wire::PeerMessage& message = node_.reset_message(wire::PeerMessage::kDecision);
+  wire::Decision& decision = *message.mutable_decision();
+  decision.set_volume(part.volume);
+  decision.set_attempt_id(message_id.call_id);
+  decision.set_log(id_);
+  decision.set_timestamp(delivery.timestamp);
+  decision.set_is_failure(delivery.is_failure);
+  if (const std::deque<Timestamp>& unapplied = unapplied_[part.volume]; !unapplied.empty())
+    decision.set_floor(unapplied.front());
+  if (part.stores_outcome && !part.is_applied) {
+    if (!outcome) outcome.emplace(read_record(delivery).outcome);
+    outcome->serialize_part(node_.map, part.volume, *decision.mutable_outcome());
   }
-  if (part.stores_outcome() && unapplied_.contains({part.volume(), timestamp}))
-    decision.set_outcome(delivery.serialize_outcome(node_.map, part.volume()));
   message.set_required_revision(mirror_.get_config().revision());
   if (has_results) {
     message.set_required_revision(
-        std::max(message.required_revision(), node_.map.get_volume(part.volume()).config().revision()));
-    return node_.in_flight.send_once(message_id, Lane::kData, std::move(message));
+        std::max(message.required_revision(), node_.map.get_volume(part.volume).config().revision()));
+    return node_.in_flight.send_once(message_id, Lane::kData, message);
   }
-  node_.send_to_owner(part.volume(), std::move(message));
+  node_.send_to_owner(part.volume, message);
 }
 
 bool CommitLog::repeat_decision(AttemptId attempt, VolumeId volume) {
-  for (const auto& [timestamp, delivery] : deliveries_) {
-    if (AttemptId{delivery.record->attempt_id()} != attempt) continue;
-    const auto part = std::ranges::find(delivery.record->parts(), volume, &wire::CommitRecord::Part::volume);
-    if (part != delivery.record->parts().end()) send_decision(delivery, *part);
-    return true;
+  const auto delivery = std::ranges::find(deliveries_, attempt, &Delivery::attempt);
+  if (delivery == deliveries_.end()) {
+    return std::ranges::any_of(uncommitted_,
+                               [&](const auto& record) { return record.delivery.attempt == attempt; });
   }
-  return std::ranges::any_of(uncommitted_,
-                             [&](const auto& record) { return AttemptId{record->attempt_id()} == attempt; });
+  const auto* part = std::ranges::find(delivery->parts, volume, &DeliveredPart::volume);
+  std::optional<CommittedOutcome> outcome;
+  if (part != delivery->parts.end()) send_decision(*delivery, *part, outcome);
+  return true;
 }
 
 // A record that any owner may report as in two sites stays until its volumes hold it in both (D2).
-bool CommitLog::retain_record(Delivery& delivery, VolumeId volume) {
-  const wire::CommitRecord& record = *delivery.record;
-  const auto part = std::ranges::find(record.parts(), volume, &wire::CommitRecord::Part::volume);
-  const v1::Durability max_durability = record.outcome().response().durability();
+bool CommitLog::retain_record(Delivery& delivery, const DeliveredPart& part) {
   // A volume that only checked conditions had no say in the reply, and may be in one site for hours.
-  if (max_durability != v1::DURABILITY_TWO_SITES || part == record.parts().end() ||
-      (part->mutations().empty() && !part->stores_outcome())) {
-    return false;
-  }
+  if (delivery.max_durability != v1::DURABILITY_TWO_SITES || !part.is_written) return false;
   if (!std::exchange(delivery.is_retained, true)) space_.add_retained_bytes(delivery.charge.bytes);
   return true;
 }
 
 void CommitLog::handle_applied(const wire::Applied& applied) {
   for (int index = 0; index < applied.volumes_size(); ++index) {
-    const auto entry = deliveries_.find(applied.timestamps(index));
-    if (entry == deliveries_.end()) continue;
-    Delivery& delivery = entry->second;
-    if (unapplied_.erase({applied.volumes(index), entry->first}) > 0)
-      space_.refund_volume(applied.volumes(index), delivery.charge);
-    if (!applied.is_in_both_sites(index) && retain_record(delivery, applied.volumes(index))) {
+    const Timestamp timestamp = applied.timestamps(index);
+    const auto delivery = std::ranges::lower_bound(deliveries_, timestamp, {}, &Delivery::timestamp);
+    if (delivery == deliveries_.end() || delivery->timestamp != timestamp) continue;
+    auto* const part = std::ranges::find(delivery->parts, applied.volumes(index), &DeliveredPart::volume);
+    if (part == delivery->parts.end()) continue;
+    if (!std::exchange(part->is_applied, true)) {
+      std::deque<Timestamp>& unapplied = unapplied_[part->volume];
+      unapplied.erase(unapplied.front() == timestamp ? unapplied.begin()
+                                                     : std::ranges::lower_bound(unapplied, timestamp));
+      space_.refund_volume(part->volume, delivery->charge);
+    }
+    if (!applied.is_in_both_sites(index) && retain_record(*delivery, *part)) {
       TWINSTORE_PROBE("commit_log.retain_for_both_sites");
       continue;
     }
-    auto& waiting = delivery.waiting_volumes;
-    waiting.erase(std::ranges::remove(waiting, applied.volumes(index)).begin(), waiting.end());
+    part->is_durable = true;
   }
 }
 
@@ -156,7 +172,7 @@ void CommitLog::handle_barrier(NodeId sender, wire::BarrierRequest request) {
   });
   if (is_repeated) return;
   TWINSTORE_PROBE("commit_log.barrier_waits");
-  barriers_.push_back({sender, std::move(request), uncommitted_.back()->timestamp()});
+  barriers_.push_back({sender, std::move(request), uncommitted_.back().delivery.timestamp});
 }
 
 void CommitLog::answer_barrier(NodeId sender, const wire::BarrierRequest& request) const {
@@ -167,11 +183,16 @@ void CommitLog::answer_barrier(NodeId sender, const wire::BarrierRequest& reques
   reply.set_log(id_);
   reply.set_call_id(request.call_id());
   reply.set_max_version(clock_.generate_timestamp());
-  for (const auto& [timestamp, delivery] : deliveries_) {
-    for (const wire::CommitRecord::Part& part : delivery.record->parts()) {
-      if (!std::ranges::binary_search(request.volumes(), part.volume())) continue;
+  const auto is_requested = [&](VolumeId volume) {
+    return std::ranges::binary_search(request.volumes(), volume);
+  };
+  for (const Delivery& delivery : deliveries_) {
+    if (std::ranges::none_of(delivery.parts, is_requested, &DeliveredPart::volume)) continue;
+    const CommittedRecord committed = read_record(delivery);
+    for (const wire::CommitRecord::Part& part : committed.record.parts()) {
+      if (!is_requested(part.volume())) continue;
       reply.add_volumes(part.volume());
-      *reply.add_commits() = delivery.make_commit(node_.map, id_, part);
+      *reply.add_commits() = committed.make_commit(node_.map, id_, part);
     }
   }
   node_.in_flight.send_once(reply_id, Lane::kData, std::move(message));
@@ -179,20 +200,22 @@ void CommitLog::answer_barrier(NodeId sender, const wire::BarrierRequest& reques
 
 void CommitLog::tick() {
   const Time now = node_.runtime.now();
-  wire::Release release;
-  for (auto& [timestamp, delivery] : deliveries_) {
-    if (delivery.waiting_volumes.empty()) {
-      release.add_timestamps(timestamp);
-      space_.remove_bytes(delivery.charge.bytes);
-      if (delivery.is_retained) space_.remove_retained_bytes(delivery.charge.bytes);
-    }
+  for (Delivery& delivery : deliveries_) {
     if (now < delivery.resend_time) continue;
     delivery.resend_time = now + kResendInterval;
-    for (const wire::CommitRecord::Part& part : delivery.record->parts()) {
-      if (std::ranges::count(delivery.waiting_volumes, part.volume()) > 0) send_decision(delivery, part);
+    std::optional<CommittedOutcome> outcome;
+    for (const DeliveredPart& part : delivery.parts) {
+      if (!part.is_durable) send_decision(delivery, part, outcome);
     }
   }
-  for (const Timestamp timestamp : release.timestamps()) deliveries_.erase(timestamp);
+  wire::Release release;
+  std::erase_if(deliveries_, [&](const Delivery& delivery) {
+    if (!std::ranges::all_of(delivery.parts, &DeliveredPart::is_durable)) return false;
+    release.add_timestamps(delivery.timestamp);
+    space_.remove_bytes(delivery.charge.bytes);
+    if (delivery.is_retained) space_.remove_retained_bytes(delivery.charge.bytes);
+    return true;
+  });
   if (!release.timestamps().empty()) commands_.add_command(CommandKind::kRelease, release);
   commands_.tick();
 }

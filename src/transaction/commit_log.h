@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include <deque>
 
 #include "transaction/attempt_id.h"
@@ -18,16 +16,15 @@ namespace twinstore {
 // committed it, and then releases it. It exists only once the owner's epoch start has committed (L3).
 class CommitLog final : private CommitLogState::Observer {
  public:
-  using RecordPointer = std::unique_ptr<const wire::CommitRecord>;
   // Receives the outcome of a committed record, with its final durability.
-  using CommitCallback = std::function<void(AttemptId, wire::StoredOutcome)>;
+  using CommitCallback = std::function<void(AttemptId, wire::StoredOutcome&)>;
 
   CommitLog(const NodeContext& node, HybridClock& clock, VolumeId id, Mirror& mirror, CommitLogState& state,
             CommitCallback on_commit);
   ~CommitLog() override;
 
-  // The record's timestamp exceeds that of every earlier record.
-  void append(RecordPointer record);
+  // The record's timestamp exceeds that of every earlier record. Its outcome is moved out.
+  void append(wire::CommitRecord& record);
   // Sends `volume` the attempt's decision again if it is committed. Returns false if it has no record.
   bool repeat_decision(AttemptId attempt, VolumeId volume);
   void handle_applied(const wire::Applied& applied);
@@ -40,16 +37,39 @@ class CommitLog final : private CommitLogState::Observer {
   [[nodiscard]] const CommitLogSpace& get_space() const { return space_; }
 
  private:
-  // A committed record that is not released.
-  struct Delivery : CommittedRecord {
-    using CommittedRecord::CommittedRecord;
+  struct DeliveredPart {
+    VolumeId volume = 0;
+    bool stores_outcome = false;
+    // False if the volume only checked conditions.
+    bool is_written = false;
+    // The volume has reported it as committed.
+    bool is_applied = false;
+    // The volume holds it as durably as the record says.
+    bool is_durable = false;
+  };
 
-    // The volumes that do not yet hold it as durably as the record says.
-    absl::InlinedVector<VolumeId, 8> waiting_volumes;
-    Time resend_time{};
+  // What the delivery of a record needs unless a message is lost. The record itself is only in the state.
+  struct Delivery {
+    explicit Delivery(const wire::CommitRecord& record);
+
+    Timestamp timestamp;
+    AttemptId attempt;
     CommitLogSpace::Charge charge;
+    absl::InlinedVector<DeliveredPart, 8> parts;
+    Time resend_time{};
+    // The record's own label.
+    v1::Durability max_durability;
+    v1::Durability log_durability = v1::DURABILITY_UNSPECIFIED;
+    bool is_failure;
+    bool has_results;
     // It is counted in the space's retained bytes.
     bool is_retained = false;
+  };
+
+  struct UncommittedRecord {
+    Delivery delivery;
+    wire::StoredOutcome outcome;
+    size_t outcome_cell_count = 0;
   };
 
   struct WaitingBarrier {
@@ -60,11 +80,14 @@ class CommitLog final : private CommitLogState::Observer {
   };
 
   void commit_next_record() override;
-  Delivery& start_delivery(RecordPointer record);
-  void send_decision(const Delivery& delivery, const wire::CommitRecord::Part& part) const;
-  void charge_record(const wire::CommitRecord& record);
-  // Returns whether the record must stay although `volume` holds it in one site.
-  bool retain_record(Delivery& delivery, VolumeId volume);
+  Delivery& start_delivery(Delivery delivery);
+  [[nodiscard]] CommittedRecord read_record(const Delivery& delivery) const;
+  // Reads the record into `outcome` if that is empty and needed.
+  void send_decision(const Delivery& delivery, const DeliveredPart& part,
+                     std::optional<CommittedOutcome>& outcome);
+  void charge_record(const Delivery& delivery);
+  // Returns whether the record must stay although the volume of `part` holds it in one site.
+  bool retain_record(Delivery& delivery, const DeliveredPart& part);
   void answer_barrier(NodeId sender, const wire::BarrierRequest& request) const;
 
   const NodeContext& node_;
@@ -76,11 +99,12 @@ class CommitLog final : private CommitLogState::Observer {
   CommandLog commands_;
   DurabilityTracker durability_{mirror_, state_.get_max_version()};
   // In log order.
-  std::deque<RecordPointer> uncommitted_;
+  std::deque<UncommittedRecord> uncommitted_;
   std::deque<WaitingBarrier> barriers_;
-  absl::btree_map<Timestamp, Delivery> deliveries_;
-  // The parts that their volumes have not reported as committed. A volume's first is its floor.
-  absl::btree_set<std::pair<VolumeId, Timestamp>> unapplied_;
+  // Of the committed records that are not released, in log order.
+  std::vector<Delivery> deliveries_;
+  // The records whose parts each volume has not reported as committed, in log order. The first is its floor.
+  absl::flat_hash_map<VolumeId, std::deque<Timestamp>> unapplied_;
   CommitLogSpace space_{node_.commit_limits};
 };
 

@@ -17,7 +17,7 @@ CommitWriter::CommitWriter(OwnerContext& owner) : owner_(owner) {
 
 CommitWriter::~CommitWriter() { owner_.state.set_observer(nullptr); }
 
-void CommitWriter::write_commit(wire::Commit commit) {
+void CommitWriter::write_commit(wire::Commit&& commit) {
   owner_.clock.observe(commit.timestamp());
   // A takeover replays its commits in timestamp order, before any vote.
   commit.set_later_commit_offset(
@@ -25,7 +25,7 @@ void CommitWriter::write_commit(wire::Commit commit) {
   owner_.max_logged_timestamp = std::max(owner_.max_logged_timestamp, commit.timestamp());
   commit.set_earlier_commit_offset(owner_.max_logged_timestamp - commit.timestamp());
   owner_.records.add_sums(commit);
-  if (logged_.empty()) progress_time_ = owner_.node.runtime.now();
+  if (logged_.empty()) progress_time_ = owner_.node.runtime.get_task_time();
   logged_bytes_ += estimate_bytes(commit);
   const LoggedCommit& logged = logged_.emplace_back(std::move(commit));
   owner_.records.add_writes(logged.writes);
@@ -44,7 +44,7 @@ void CommitWriter::handle_applied_commit() {
   owner_.records.remove_writes(logged_.front().writes);
   logged_bytes_ -= estimate_bytes(commit);
   logged_.pop_front();
-  progress_time_ = owner_.node.runtime.now();
+  progress_time_ = owner_.node.runtime.get_task_time();
 }
 
 std::optional<std::vector<const wire::Commit*>> CommitWriter::find_pending_commits(

@@ -15,7 +15,7 @@ class CommitWriter final : private VolumeState::Observer {
 
   // The caller has begun the commit's adds in the record view, and calls this in each key's version order
   // (L8).
-  void write_commit(wire::Commit commit);
+  void write_commit(wire::Commit&& commit);
   // Tells the log again, if the volume has committed the record.
   void report_if_applied(VolumeId log, Timestamp timestamp);
 
@@ -26,7 +26,7 @@ class CommitWriter final : private VolumeState::Observer {
 
  private:
   struct LoggedCommit {
-    explicit LoggedCommit(wire::Commit logged) : commit(std::move(logged)), writes(commit) {}
+    explicit LoggedCommit(wire::Commit&& logged) : commit(std::move(logged)), writes(commit) {}
 
     const wire::Commit commit;
     const WriteList writes;

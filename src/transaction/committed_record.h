@@ -7,25 +7,35 @@
 
 namespace twinstore {
 
+// The outcome of a committed record of a commit log, and the forms in which its volumes store it.
+class CommittedOutcome {
+ public:
+  // It states the weaker of the record's label and `log_durability`. `cell_count` cells store it.
+  CommittedOutcome(wire::StoredOutcome outcome, size_t cell_count, v1::Durability log_durability);
+
+  [[nodiscard]] wire::StoredOutcome& get_whole() { return whole_; }
+  // The outcome that `volume` stores.
+  void serialize_part(const ClusterMap& map, VolumeId volume, std::string& output) const;
+
+ private:
+  wire::StoredOutcome whole_;
+  // From split_outcome(); null if every keyspace stores the whole outcome.
+  std::unique_ptr<const wire::StoredOutcome> shared_;
+};
+
 // A committed record of a commit log, and the forms in which its volumes receive it.
 struct CommittedRecord {
-  // The outcome states the weaker of the record's label and `log_durability`.
-  CommittedRecord(std::unique_ptr<const wire::CommitRecord> committed, v1::Durability log_durability);
+  CommittedRecord(std::string_view serialized, v1::Durability log_durability);
 
-  // `outcome`, with `durability`.
-  [[nodiscard]] wire::StoredOutcome make_outcome(wire::StoredOutcome outcome) const;
-  // The outcome that `volume` stores.
-  [[nodiscard]] std::string serialize_outcome(const ClusterMap& map, VolumeId volume) const;
-  // For an owner that has voted. It has no floor and no outcome.
-  [[nodiscard]] wire::Decision make_decision(VolumeId log, VolumeId volume) const;
+  // For an owner that has voted. It has no floor.
+  [[nodiscard]] wire::Decision make_decision(const ClusterMap& map, VolumeId log,
+                                             const wire::CommitRecord::Part& part) const;
   // For a later owner.
   [[nodiscard]] wire::Commit make_commit(const ClusterMap& map, VolumeId log,
                                          const wire::CommitRecord::Part& part) const;
 
-  std::unique_ptr<const wire::CommitRecord> record;
-  v1::Durability durability;
-  // From split_outcome(); null if every keyspace stores the whole outcome.
-  std::unique_ptr<const wire::StoredOutcome> shared_outcome;
+  wire::CommitRecord record;
+  CommittedOutcome outcome;
 };
 
 }  // namespace twinstore

@@ -8,8 +8,6 @@ namespace {
 // Followers keep their other keys locked until their predecessors are decided, so their number is bounded.
 constexpr size_t kMaxHolderCountToFollow = 64;
 
-absl::string_view to_absl(std::string_view text) { return {text.data(), text.size()}; }
-
 }  // namespace
 
 void LockTable::find_queues(LockRequest& request) {
@@ -21,8 +19,14 @@ void LockTable::find_queues(LockRequest& request) {
       if (locks[count - 1].mode != lock.mode) locks[count - 1].mode = LockMode::kExclusive;
       continue;
     }
-    const auto entry = queues_.try_emplace(to_absl(lock.key)).first;
-    locks[count++] = {.key = entry->first, .mode = lock.mode, .queue = &entry->second};
+    const HashedKey key(lock.key);
+    Queue& queue = **queues_.lazy_emplace(key, [&](const auto& construct) {
+      auto added = std::make_unique<Queue>();
+      added->key.assign(key.key.begin(), key.key.end());
+      added->key_hash = key.hash;
+      construct(std::move(added));
+    });
+    locks[count++] = {.key = queue.get_key(), .mode = lock.mode, .queue = &queue};
   }
   locks.resize(count, {});
 }
@@ -159,8 +163,9 @@ void LockTable::release(LockRequest& request) {
     remove_waiter_entries(request);
   }
   for (const LockRequest::Lock& lock : request.locks_) {
-    grant_waiters(*lock.queue);
-    if (lock.queue->holders.empty() && !lock.queue->waiters) queues_.erase(queues_.find(to_absl(lock.key)));
+    if (lock.queue->waiters) grant_waiters(*lock.queue);
+    if (lock.queue->holders.empty() && !lock.queue->waiters)
+      queues_.erase(queues_.find(HashedKey(*lock.queue)));
   }
   request.locks_.clear();
   request.followed_key_count_ = 0;
@@ -193,9 +198,9 @@ void LockTable::send_notifications() {
 
 HolderWatch LockTable::watch_writers(std::string_view start_key, std::string_view end_key) const {
   HolderWatch watch;
-  for (const auto& [key, queue] : queues_) {
-    if (key < start_key || key >= end_key) continue;
-    for (const auto& [holder, mode] : queue.holders) {
+  for (const std::unique_ptr<Queue>& queue : queues_) {
+    if (queue->get_key() < start_key || queue->get_key() >= end_key) continue;
+    for (const auto& [holder, mode] : queue->holders) {
       if (mode == LockMode::kShared) continue;
       if (!holder->watch_token_) holder->watch_token_ = std::make_shared<bool>();
       watch.tokens_.push_back(holder->watch_token_);

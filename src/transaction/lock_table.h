@@ -1,7 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
-#include <absl/container/node_hash_map.h>
 
 #include <algorithm>
 #include <array>
@@ -106,6 +106,12 @@ struct LockRequest::Queue {
     // the key blocks the first of a map, it blocks the rest too.
     std::array<WaiterMap, 1 + kModeCount> blocked;
   };
+
+  [[nodiscard]] std::string_view get_key() const { return {key.data(), key.size()}; }
+
+  // Inline, since almost every lock creates and destroys a queue.
+  absl::InlinedVector<char, 88> key;
+  size_t key_hash = 0;
   // In order of grant.
   absl::InlinedVector<Entry, 1> holders;
   // Null if there are none.
@@ -134,6 +140,8 @@ class LockTable {
   }
   // While false, an overwrite waits until the holders have released its keys.
   void set_following_allowed(bool is_allowed) { is_following_allowed_ = is_allowed; }
+  // Whether any request holds or waits for `key`.
+  [[nodiscard]] bool is_in_use(std::string_view key) const { return queues_.contains(HashedKey(key)); }
   // Whether `request` holds a key behind another holder, whose write must take effect first.
   [[nodiscard]] static bool has_predecessor(const LockRequest& request);
 
@@ -142,6 +150,21 @@ class LockTable {
 
  private:
   using Queue = LockRequest::Queue;
+
+  // Looks up a queue without copying its key, or hashing that again.
+  struct HashedKey {
+    explicit HashedKey(std::string_view text) : key(text), hash(absl::Hash<std::string_view>()(text)) {}
+    explicit HashedKey(const Queue& queue) : key(queue.get_key()), hash(queue.key_hash) {}
+    HashedKey(const std::unique_ptr<Queue>& queue) : HashedKey(*queue) {}
+
+    std::string_view key;
+    size_t hash;
+  };
+  struct KeyTraits {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    size_t operator()(const HashedKey& key) const { return key.hash; }
+    bool operator()(const HashedKey& left, const HashedKey& right) const { return left.key == right.key; }
+  };
 
   void find_queues(LockRequest& request);
   [[nodiscard]] bool are_compatible(LockMode mode, const LockRequest::Lock& lock) const;
@@ -159,7 +182,7 @@ class LockTable {
   void add_notification(LockRequest& request, void (LockRequest::*handler)());
   void send_notifications();
 
-  absl::node_hash_map<std::string, Queue> queues_;
+  absl::flat_hash_set<std::unique_ptr<Queue>, KeyTraits, KeyTraits> queues_;
   // Draining these in a loop keeps long chains of grants off the stack.
   std::deque<std::pair<LockRequest*, void (LockRequest::*)()>> notifications_;
   std::function<bool(std::string_view)> needs_add_order_;

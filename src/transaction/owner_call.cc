@@ -23,11 +23,11 @@ std::string name_volume(VolumeId volume) {
 
 }  // namespace
 
-void OwnerCall::send(const NodeContext& context, VolumeId volume, wire::PeerMessage message) {
+void OwnerCall::send(const NodeContext& context, VolumeId volume, wire::PeerMessage& message) {
   owner_since_epoch_ = context.map.get_volume(volume).config().owner_since_epoch();
-  node_ = context.send_to_owner(volume, std::move(message));
+  node_ = context.send_to_owner(volume, message);
   timeout_ = std::min<Duration>(2 * timeout_, 1s);
-  resend_time_ = context.runtime.now() + timeout_;
+  resend_time_ = context.runtime.get_task_time() + timeout_;
 }
 
 bool OwnerCall::has_owner_changed(const NodeContext& context, VolumeId volume) const {

@@ -8,7 +8,10 @@ namespace twinstore {
 // Tracks one idempotent message to a volume's owner, and tells when to send it again.
 class OwnerCall {
  public:
-  void send(const NodeContext& context, VolumeId volume, wire::PeerMessage message);
+  void send(const NodeContext& context, VolumeId volume, wire::PeerMessage& message);
+  void send(const NodeContext& context, VolumeId volume, wire::PeerMessage&& message) {
+    send(context, volume, message);
+  }
   // Since the latest send().
   [[nodiscard]] bool has_owner_changed(const NodeContext& context, VolumeId volume) const;
   // True at once after a change of owner, and after a growing timeout in case the message was lost.

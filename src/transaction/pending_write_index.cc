@@ -54,9 +54,7 @@ void PendingWriteIndex::update_records() {
 std::optional<CommittedRecord> PendingWriteIndex::find_committed_record(Timestamp timestamp) const {
   const auto found = state_.get_records().find(timestamp);
   if (found == state_.get_records().end()) return std::nullopt;
-  return CommittedRecord(
-      std::make_unique<wire::CommitRecord>(parse_stored<wire::CommitRecord>(found->second)),
-      v1::DURABILITY_TWO_DISK_GROUPS);
+  return CommittedRecord(found->second, v1::DURABILITY_TWO_DISK_GROUPS);
 }
 
 wire::PendingWritesReply PendingWriteIndex::find_records(const wire::PendingWritesRequest& request) {
@@ -73,7 +71,7 @@ wire::PendingWritesReply PendingWriteIndex::find_records(const wire::PendingWrit
     if (!request.needs_commits() || std::ranges::count(summary.volumes, request.volume()) == 0) continue;
     if (const std::optional<CommittedRecord> committed = find_committed_record(timestamp)) {
       const auto part =
-          std::ranges::find(committed->record->parts(), request.volume(), &wire::CommitRecord::Part::volume);
+          std::ranges::find(committed->record.parts(), request.volume(), &wire::CommitRecord::Part::volume);
       *reply.add_commits() = committed->make_commit(map_, request.log(), *part);
     }
   }
@@ -92,12 +90,11 @@ std::optional<wire::Decision> PendingWriteIndex::find_decision(const wire::Holde
   }
   const std::optional<CommittedRecord> committed = find_committed_record(found->first);
   if (!committed) return std::nullopt;
-  wire::Decision decision = committed->make_decision(query.log(), query.volume());
-  for (const wire::CommitRecord::Part& part : committed->record->parts()) {
-    if (part.volume() == query.volume() && part.stores_outcome())
-      decision.set_outcome(committed->serialize_outcome(map_, part.volume()));
-  }
-  return decision;
+  const auto part =
+      std::ranges::find(committed->record.parts(), query.volume(), &wire::CommitRecord::Part::volume);
+  // A volume outside the record has not voted for this attempt.
+  if (part == committed->record.parts().end()) return std::nullopt;
+  return committed->make_decision(map_, query.log(), *part);
 }
 
 }  // namespace twinstore

@@ -108,28 +108,29 @@ void ReadCoordinator::start(PendingRead read) {
   read.memory = context_.memory.make_reservation(read.request.priority);
   const uint64_t id = ++next_id_;
   PendingRead& pending = reads_.emplace(id, std::move(read)).first->second;
-  send_parts(id, pending, context_.runtime.now());
+  send_parts(id, pending, context_.runtime.get_task_time());
 }
 
 void ReadCoordinator::send_parts(uint64_t id, PendingRead& read, Time now) {
   int count = 0;
   for (auto& [volume, part] : read.parts) {
     if (++count > kMaxActivePartCount) break;
-    if (!std::exchange(part.is_sent, true) || part.call.needs_resend(context_, volume, now))
-      send_part(id, read, volume, part);
+    if (!part.is_sent || part.call.needs_resend(context_, volume, now)) send_part(id, read, volume, part);
   }
 }
 
 void ReadCoordinator::send_part(uint64_t id, const PendingRead& read, VolumeId volume, Part& part) {
-  wire::PeerMessage message;
+  wire::PeerMessage& message = context_.reset_message(wire::PeerMessage::kRead);
   wire::Read& request = *message.mutable_read();
   request.set_volume(volume);
   request.set_read_id(id);
+  request.set_is_repeated(std::exchange(part.is_sent, true));
   request.set_priority(static_cast<uint32_t>(read.request.priority));
   message.set_work_class(request.priority());
-  request.set_timeout_ms(std::max<int64_t>(0, (read.request.deadline - context_.runtime.now()) / 1ms));
+  request.set_timeout_ms(
+      std::max<int64_t>(0, (read.request.deadline - context_.runtime.get_task_time()) / 1ms));
   for (const int index : part.indexes) request.add_keys(read.response.records(index).key());
-  part.call.send(context_, volume, std::move(message));
+  part.call.send(context_, volume, message);
 }
 
 void ReadCoordinator::handle_reply(wire::ReadReply& reply) {
@@ -143,7 +144,7 @@ void ReadCoordinator::handle_reply(wire::ReadReply& reply) {
     v1::Record& record = *read.response.mutable_records(part.mapped().indexes.at(position));
     read.bytes += source.value().text().size() + source.value().data().size();
     record.set_version(source.version());
-    if (source.has_value()) record.mutable_value()->Swap(source.mutable_value());
+    record.set_allocated_value(source.release_value());
   }
   if (reply.is_too_large() || read.bytes > kMaxRequestBytes) {
     reads_.extract(entry).mapped().done(make_error(

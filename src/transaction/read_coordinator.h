@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <map>
 
 #include "transaction/owner_call.h"
@@ -40,7 +42,7 @@ class ReadCoordinator {
  private:
   struct Part {
     // Indexes into the response's records.
-    std::vector<int> indexes;
+    absl::InlinedVector<int, 4> indexes;
     bool is_sent = false;
     OwnerCall call;
   };

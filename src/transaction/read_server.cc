@@ -25,13 +25,13 @@ InFlightMessages::Id ReadServer::make_reply_id(ReadId id) const {
 
 void ReadServer::handle_read(NodeId sender, wire::Read& read, bool are_sums_final) {
   if (reads_.size() >= kMaxPendingReadCount) return;
-  if (owner_.node.in_flight.contains(make_reply_id({sender, read.read_id()}))) return;
+  if (read.is_repeated() && owner_.node.in_flight.contains(make_reply_id({sender, read.read_id()}))) return;
   const auto [entry, is_new] = reads_.try_emplace({sender, read.read_id()});
   // The first copy of a resent read is still in progress, and answers both.
   if (!is_new) return;
   PendingRead& pending = entry->second;
   pending.id = entry->first;
-  pending.expiry = owner_.node.runtime.now() + read.timeout_ms() * 1ms;
+  pending.expiry = owner_.node.runtime.get_task_time() + read.timeout_ms() * 1ms;
   pending.request = std::move(read);
   pending.are_sums_final = are_sums_final;
   pending.rank = {pending.request.priority(), owner_.clock.generate_timestamp(), pending.request.read_id()};
@@ -56,7 +56,10 @@ void ReadServer::advance_read(PendingRead& read) {
 }
 
 void ReadServer::lock_key(KeyRead& key) {
-  key.add_lock(key.read.request.keys(key.index), LockMode::kShared);
+  const std::string& name = key.read.request.keys(key.index);
+  // A first read releases its lock before read_key() returns, so no other request would notice it.
+  if (!key.is_reread && !owner_.locks.is_in_use(name)) return read_key(key);
+  key.add_lock(name, LockMode::kShared);
   if (owner_.locks.acquire(key)) return read_key(key);
   if (key.rank.priority == kCounterPriority) return;
   key.promotion_time = owner_.node.runtime.now() + kPromotionDelay;
@@ -181,7 +184,8 @@ bool ReadServer::try_reply(PendingRead& read) {
     reply.set_is_busy(read.is_refused);
     reply.set_is_disk_busy(read.is_disk_busy);
   }
-  owner_.node.in_flight.send_once(make_reply_id(read.id), lane, std::move(read.message));
+  const InFlightMessages::Id reply_id = make_reply_id(read.id);
+  owner_.node.in_flight.send_message(coordinator, {&reply_id, 1}, lane, read.message);
   return true;
 }
 

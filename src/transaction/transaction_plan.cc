@@ -161,9 +161,7 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
       part.set_ignores_old_outcomes(options.ignores_old_outcomes);
     }
   }
-  for (wire::Lock& part : *plan.mutable_parts()) {
-    if (!part.mutations().empty() || !part.outcome_suffixes().empty()) part.set_transaction_id(id);
-  }
+  if (!request.mutations().empty()) plan.set_transaction_id(id);
   return plan;
 }
 

@@ -68,7 +68,7 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
   }
 
   void set_peer_address(PeerId, const std::string&) override {}
-  void send(PeerId peer, Lane, wire::PeerMessage message) override {
+  void send(PeerId peer, Lane, const wire::PeerMessage& message) override {
     admin_calls.emplace_back(peer, message.admin_call());
   }
   [[nodiscard]] size_t get_queued_bytes(PeerId, Lane) const override { return 0; }

@@ -49,7 +49,7 @@ struct MemoryStateFile : StateFile {
 
 struct CallbackTransport : Transport {
   void set_peer_address(PeerId, const std::string&) override {}
-  void send(PeerId peer, Lane, wire::PeerMessage message) override { deliver(peer, std::move(message)); }
+  void send(PeerId peer, Lane, const wire::PeerMessage& message) override { deliver(peer, message); }
   [[nodiscard]] size_t get_queued_bytes(PeerId, Lane) const override { return 0; }
   [[nodiscard]] bool is_data_lane_stalled(PeerId peer) const override { return stalled_peers.contains(peer); }
   std::set<PeerId> stalled_peers;

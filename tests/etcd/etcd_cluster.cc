@@ -43,7 +43,7 @@ class EtcdClusterTest::LocalTransport final : public Transport {
   LocalTransport(EtcdClusterTest& test, PeerId id) : test_(test), id_(id) {}
 
   void set_peer_address(PeerId /*peer*/, const std::string& /*address*/) override {}
-  void send(PeerId peer, Lane /*lane*/, wire::PeerMessage message) override {
+  void send(PeerId peer, Lane /*lane*/, const wire::PeerMessage& message) override {
     // A member dials at once, while the next supervisor's tick may block in the same handler.
     test_.record_etcd_pids();
     test_.loop.post([&test = test_, id = id_, peer, message] { test.deliver_message(id, peer, message); });

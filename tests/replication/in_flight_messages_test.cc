@@ -10,7 +10,7 @@ namespace {
 // One queue, which the test drains.
 struct QueueTransport : Transport {
   void set_peer_address(PeerId, const std::string&) override {}
-  void send(PeerId, Lane, wire::PeerMessage message) override {
+  void send(PeerId, Lane, const wire::PeerMessage& message) override {
     queued_bytes += message.lane_probe().size();
     accepted_bytes += message.lane_probe().size();
   }
