@@ -254,11 +254,7 @@ void Replica::write_checkpoint(Task on_visible) {
   checkpoint_index_ = applied_.index;
   applied_record_bytes_ = 0;
   cells_.write_to_store(make_header(), applied_.index, std::move(on_visible));
-  // A commit log's header holds its unreleased records, and can be large.
-  next_checkpoint_time_ =
-      runtime_.now() +
-      draw_interval(runtime_,
-                    kCheckpointInterval * (1 + kCellBytesPerHeaderByte * header_bytes_ / kCheckpointBytes));
+  next_checkpoint_time_ = runtime_.now() + draw_interval(runtime_, kCheckpointInterval);
 }
 
 const wire::ReplicaHeader::Staging* Replica::find_staging() const {
@@ -420,10 +416,11 @@ void Replica::tick() {
   if (header_.has_staging() && is_base_usable() && applied_.index >= header_.staging().checkpoint().index()) {
     discard_staging();
   }
-  if (checkpoint_index_ != applied_.index &&
-      (runtime_.now() >= next_checkpoint_time_ || can_free_segment())) {
-    write_checkpoint(nullptr);
-  }
+  if (checkpoint_index_ == applied_.index) return;
+  // A commit log's header holds its unreleased records, and can be large.
+  const Duration delay = kCheckpointInterval *
+                         (kCellBytesPerHeaderByte * state_machine_.get_retained_bytes() / kCheckpointBytes);
+  if (runtime_.now() >= next_checkpoint_time_ + delay || can_free_segment()) write_checkpoint(nullptr);
 }
 
 bool Replica::can_free_segment() const {
