@@ -173,13 +173,17 @@ TEST_F(RebuildSpaceTest, LogWithoutRoomStopsOnlyItsOwnVolume) {
                               fmt::format("{:x<{}}", ++write_count_, kOverwriteBytes));
   };
   uint64_t written_bytes = 0;
-  while (is_committed(overwrite_record(log_volume))) {
+  while (true) {
+    if (!is_committed(overwrite_record(log_volume))) {
+      if (has_finding("VOLUME_LOGS_FULL")) break;
+      // The disk may just have trimmed its other logs, which ends both the refusals and the finding.
+      ASSERT_TRUE(is_committed(overwrite_record(log_volume)));
+    }
     written_bytes += kOverwriteBytes;
     ASSERT_LT(100 * get_max_used_bytes() / capacity_bytes_, 95);
   }
   // That is the free space of more than two disks.
   EXPECT_GT(written_bytes, capacity_bytes_ / 2);
-  EXPECT_TRUE(has_finding("VOLUME_LOGS_FULL"));
   for (VolumeId volume = 1; volume <= volume_count_; ++volume)
     EXPECT_TRUE(get_volume(volume).lacks_room() || is_committed(overwrite_record(volume))) << volume;
 

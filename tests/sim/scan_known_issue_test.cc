@@ -85,8 +85,9 @@ TEST_F(ScanKnownIssueTest, CounterScanOfSeveralVolumesIsExpectedToWaitBehindBatc
     EXPECT_EQ(read_page(client, WorkClass::kCounter).value().records_size(), 1);
     return get_time() - start_time;
   };
-  ASSERT_LT(measure_latency("north/"), kBatchReadDelay);
-  ASSERT_GE(measure_latency("south/"), kBatchReadDelay) << "the bug is fixed: require a lower latency";
+  // The store draws each delay from half of its mean upwards.
+  ASSERT_LT(measure_latency("north/"), kBatchReadDelay / 2);
+  ASSERT_GE(measure_latency("south/"), kBatchReadDelay / 2) << "the bug is fixed: require a lower latency";
   GTEST_SKIP() << "expected failure: a counter's scan of two volumes waits in the disks' batch queues";
 }
 
