@@ -74,6 +74,8 @@ struct BackendOptions {
   std::string key_prefix = "bench";
   // Twinstore only: commits have no outcome key, so each also locks the volume of the name "KEYSPACE/".
   bool omits_outcome_key = false;
+  // Twinstore only: a commit that is saved in two disk groups of one site counts too.
+  bool allows_one_site = false;
   // Twinstore only: by node URL, the URL of the relay through which clients of the other site reach it.
   std::map<std::string, std::string> relay_urls;
   // PostgreSQL's pool, or the most connections to each Twinstore node.

@@ -114,6 +114,8 @@ void add_load_command(CLI::App& app) {
                      "Twinstore: follows the keyspace; each generator of a cluster needs its own");
   command.add_option("--relay", arguments->relay_urls,
                      "Twinstore: a node's URL, and its URL for clients whose home_site is the other site");
+  command.add_flag("--allow-one-site", arguments->backend.allows_one_site,
+                   "Twinstore: a commit also counts while the other site is down");
   command.add_flag("--no-outcome-key", arguments->backend.omits_outcome_key,
                    "Twinstore: name each transaction by its id alone, which costs one more volume");
   command

@@ -9,37 +9,19 @@ import argparse
 import itertools
 import json
 import signal
-import ssl
 import statistics
 import subprocess
 import sys
 import time
-import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from cluster_api import Cluster, has_full_redundancy
+
 WARM_UP_S = 5
 PHASE_S = 30
 POLL_INTERVAL_S = 0.5
-
-
-class Cluster:
-    def __init__(self, config_path: Path, site: str) -> None:
-        config = json.loads(config_path.read_text())
-        self.url = config["sites"][site][-1]
-        self.headers = {"Content-Type": "application/json", "Authorization": f"Bearer {config['token']}"}
-        self.tls = ssl.create_default_context(cafile=config_path.parent / config["ca_file"])
-
-    def call_method(self, method: str, request: dict[str, Any]) -> dict[str, Any]:
-        url = f"{self.url}/twinstore.v1.{method}"
-        http_request = urllib.request.Request(url, json.dumps(request).encode(), self.headers)
-        with urllib.request.urlopen(http_request, context=self.tls, timeout=5) as response:
-            reply: dict[str, Any] = json.load(response)
-        return reply
-
-    def get_status(self) -> dict[str, Any]:
-        return self.call_method("AdminService/GetStatus", {"omitVolumes": True})
 
 
 @dataclass
@@ -65,7 +47,7 @@ def take_sample(cluster: Cluster, start_time: float) -> Sample:
     nodes = cluster.call_method("MonitorService/GetStatistics", {})["nodes"]
     return Sample(
         time_s,
-        sum(copy_counts[summary.get("targetCopies", 0) :]) == summary.get("volumeCount"),
+        has_full_redundancy(summary),
         copy_counts,
         int(summary.get("repair", {}).get("remainingSeconds", 0)),
         {node["name"]: int(node.get("resyncFetchedBytes", 0)) for node in nodes},
