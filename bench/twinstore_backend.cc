@@ -81,12 +81,14 @@ class TwinstoreBackend final : public Backend {
       request.set_outcome_key(request.mutations(0).key());
       request.set_attempt(1);
     }
-    client_.commit(request, kCallOptions, [this, done = std::move(done)](const Result<v1::CommitResponse>& reply) {
-      if (reply && reply->outcome() == v1::OUTCOME_CONDITION_FAILED)
-        return done(make_error(ErrorCode::kAborted, "a condition failed"));
-      if (reply && reply->outcome() == v1::OUTCOME_COMMITTED && options_.allows_one_site) return done({});
-      done(reply.and_then(check_two_site_commit));
-    });
+    client_.commit(request, kCallOptions,
+                   [this, done = std::move(done)](const Result<v1::CommitResponse>& reply) {
+                     if (reply && reply->outcome() == v1::OUTCOME_CONDITION_FAILED)
+                       return done(make_error(ErrorCode::kAborted, "a condition failed"));
+                     if (reply && reply->outcome() == v1::OUTCOME_COMMITTED && options_.allows_one_site)
+                       return done({});
+                     done(reply.and_then(check_two_site_commit));
+                   });
   }
 
   void read_ledger(Completion<LedgerRecord> done) override {

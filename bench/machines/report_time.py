@@ -33,6 +33,8 @@ class Phase:
     finish_times: Figures = field(default_factory=dict)
     # By node, until 90% of the nodes have finished.
     machines: dict[str, Figures] = field(default_factory=dict)
+    # The highest percentage of steal on a machine that runs no node, such as a generator's.
+    other_steal: float = 0
 
     def collect_figure(self, name: str) -> list[float]:
         return [figures[name] for figures in self.machines.values() if name in figures]
@@ -71,16 +73,27 @@ def sum_increases(samples: list[Record], name: str) -> list[float]:
     return list(itertools.accumulate((new - old if new >= old else new for old, new in pairs), initial=0))
 
 
-def summarize_machine(samples: list[Record]) -> Figures:
-    """Return percentages of the machine's CPU time and of its event loops' time, and rates."""
+def sum_changes(samples: list[Record]) -> defaultdict[str, float]:
     total: defaultdict[str, float] = defaultdict(float)
     for sample in samples:
         for name, change in sample["changes"].items():
             total[name] += change
+    total["cpu"] = sum(seconds for name, seconds in total.items() if name.startswith("cpu."))
+    return total
+
+
+def measure_steal(samples: list[Record]) -> float:
+    total = sum_changes(samples)
+    return 100 * total["cpu.steal"] / total["cpu"]
+
+
+def summarize_machine(samples: list[Record]) -> Figures:
+    """Return percentages of the machine's CPU time and of its event loops' time, and rates."""
+    total = sum_changes(samples)
     elapsed_s = sum(sample["end"] - sample["start"] for sample in samples)
     if total["loop.elapsed"] <= MIN_RUNNING_FRACTION * elapsed_s:
         return {}
-    cpu_s = sum(seconds for name, seconds in total.items() if name.startswith("cpu."))
+    cpu_s = total["cpu"]
     seconds = {
         "computing": total["loop.user"] + total["worker.user"] + total["worker.system"],
         "sending": total["loop.system"] + total["bulk.user"] + total["bulk.system"],
@@ -143,7 +156,9 @@ def build_phase(name: str, results: list[Record], records: dict[str, list[Record
         end = min(end, phase.start + max(2, get_percentile(phase.finish_times.values(), 0.9)))
     samples = [item for item in records["machine"] if phase.start <= (item["start"] + item["end"]) / 2 <= end]
     for node, machine_samples in group_by_name(samples).items():
-        if node in nodes and (figures := summarize_machine(machine_samples)):
+        if not any("loop.elapsed" in sample["changes"] for sample in machine_samples):
+            phase.other_steal = max(phase.other_steal, measure_steal(machine_samples))
+        elif node in nodes and (figures := summarize_machine(machine_samples)):
             phase.machines[node] = figures | summarize_node([item for item in nodes[node] if item["time"] <= end])
             phase.machines[node]["fetched_gb"] = fetched_bytes[node][-1] / 1e9
             phase.machines[node]["link_gb"] = sum_increases(nodes[node], "link_bytes")[-1] / 1e9
@@ -151,12 +166,13 @@ def build_phase(name: str, results: list[Record], records: dict[str, list[Record
 
 
 def format_requests(phase: Phase, kind: str) -> str:
-    """The p50 is the median over the generators, and the p99 the highest."""
+    """Medians over the generators, whose own machines may be slow, and the highest p99."""
     results = [result[kind] for result in phase.results if kind in result and result[kind]["p50_ms"] != 0]
     if not results:
         return ""
     p50_ms, p99_ms = ([result[name] or math.inf for result in results] for name in ("p50_ms", "p99_ms"))
-    return f"{format_number(statistics.median(p50_ms))} / {format_number(max(p99_ms))}"
+    figures = [statistics.median(p50_ms), statistics.median(p99_ms), max(p99_ms)]
+    return "{} / {} ({})".format(*map(format_number, figures))
 
 
 def format_rate(phase: Phase, kind: str) -> str:
@@ -209,7 +225,7 @@ def format_means(*names: str) -> Callable[[Phase], str]:
 
 def print_tables(phases: list[Phase], events: list[Record]) -> None:
     print_table(
-        "Time. Failed requests are in parentheses, and latencies are p50 / p99 in ms.",
+        "Time. Failed requests are in parentheses, and latencies are p50 / p99 (highest p99 of a generator) in ms.",
         phases,
         {
             "Seconds": lambda phase: format_number(phase.end - phase.start),
@@ -266,7 +282,11 @@ def print_tables(phases: list[Phase], events: list[Record]) -> None:
     print_table(
         "The last machines, against the median one. CPU time is that of a fixed computation.",
         phases,
-        {"Machines": format_last_machines, "Events": lambda phase: format_events(phase, events)},
+        {
+            "Machines": format_last_machines,
+            "Highest steal of another machine, %": lambda phase: format_number(phase.other_steal),
+            "Events": lambda phase: format_events(phase, events),
+        },
     )
 
 

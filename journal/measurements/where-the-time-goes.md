@@ -4,3 +4,69 @@
 
 With one node per machine, which resource limits counter latency, the highest rate, a site's failover and its rebuild: the nodes' own computing, sending, the disks, or waiting for each other?
 One machine cannot tell, because 48 nodes share its cores, its loopback and its one disk, and none of them is slower than the others. The brief's full size is 48 nodes, so no smaller cluster answers it.
+
+## Setup
+
+48 virtual machines with 4 AMD EPYC cores and 12 disk directories on one device each, 4,096 volumes, four copies and the default timing. Controllers had three more machines, and each site two generators with 8 cores.
+The link has 10 Gb/s. The virtual network runs on the machines' own cores: an idle round trip takes 2.4 ms inside a site and 4.7 ms across the link. The hypervisor withheld 5 to 9% of the
+mean machine, and up to 64% of single ones. **These latencies do not predict a physical network.** Each row is one run. [docs/scale.md](../../docs/scale.md#repeating-it) has the commands.
+
+The main job is the registry workload, 2,000 transactions and 2,000 Zipf lookups a second from both sites, on 96 GB of photos and 5 GB of records. North's nodes and controllers are killed, and return empty 21 s later.
+The other rows are 8 s steps of the benchmark transaction with three conditions. Both histories of the main job passed the checker, and no step had a wrong answer.
+
+## 1212f66
+
+The shares are of all the storage machines' CPU time, until 90% had finished. *Sending* is the event loop's kernel time and the bulk thread, plus everything outside the node, which is the virtual network.
+*Disk* is the disk threads plus I/O wait. *Waiting* is idle time, in which the node waits for messages, plus the time that the hypervisor withheld.
+
+| Phase | Took | Limit | 50%; 90%; all finished, s | p50 / p99, ms: transaction; lookup | Computing; sending; disk; waiting, % | Why the last were last |
+|---|---|---|---|---|---|---|
+| Store 96 GB of photos | 145 s | 38 s (a) | 140; 143; 145 | | 6; 32; 10; 47 + 5 | No tail. The last three lost 10 to 20% to the hypervisor. |
+| Healthy | 25 ms | 10 ms (b) | | 25 / 175; 5.3 / 60 | 6; 23; 4; 60 + 8 | A slower machine: 54% withheld |
+| Failover | 0.79 s | 0.42 s (c) | 0.78; 0.79; 0.79 | 24 / 645; 7.0 / 580 | 8; 22; 4; 59 + 7 | No tail: all wait for the lease and the map |
+| South alone | 23 ms | 9 ms (b) | | 23 / 97; 6.9 / 33 | 7; 24; 5; 57 + 8 | A slower machine: 22% withheld |
+| Rebuild 99 GB, twice over | 136 s | 79 s (d) | 93; 102; 136 | 33 / 210; 6.5 / 70 | 6; 32; 9; 46 + 7 | A fault: one node's disks were held down for 46 s |
+| 2,000 tx/s, owners at both sites | 28 ms | 12.5 ms (b) | | 28 / 100 | 5; 22; 4; 62 + 8 | A slower machine: 61% withheld |
+| 20,000 tx/s | 73 ms | 12.5 ms | | 73 / 244 | 10; 39; 7; 37 + 6 | Slower machines, with loops 87 to 95% awake |
+| Highest rate | 29,200 of 30,000 tx/s; 40,000 of 60,000 | 600,000 (e) | | 136 / 437 | 12; 38; 7; 35 + 8 | The median loop is 89% awake, the last 98% |
+| 20,000 lookups/s and 2,000 tx/s | 5.3 ms | 3.6 ms (f) | | 27 / 75; 5.3 / 24 | 6; 23; 4; 62 + 5 | Slower machines: 18 to 35% withheld |
+| 100,000 lookups/s and 2,000 tx/s | 12 ms | 3.6 ms | | 41 / 79; 12 / 30 | 7; 27; 4; 58 + 5 | The same machines |
+| 8,000 adds/s to one key | 50 ms | 12.5 ms | | 50 / 189 | 8; 35; 6; 45 + 5 | Slower machines, not the key's owner |
+| 1,000 tx/s on Zipf 0.9 keys, and 20,000 lookups/s of the same keys | 58 ms | 12.5 ms | | 58 / 710; 17 / 482 | 6; 24; 4; 61 + 5 | Waiting for others: reads of the hot keys wait for their locks. Their owners have 2 to 5 times the requests, and loops that are half asleep. |
+| South alone without one node, 2,000 tx/s and 20,000 lookups/s | 23 ms; the node's 8 GB in 13 s | 9 ms | | 23 / 99; 5.1 / 22 | 8; 25; 4; 58 + 6 | Slower machines: 15 to 26% withheld |
+| The same, highest rate | 10,000 tx/s; 18,100 of 20,000 | 440,000 (e) | | 42 / 115 at 10,000 | 11; 34; 6; 42 + 6 | The median loop is 83% awake, the last 94% |
+
+Percentiles are medians over the generators. One of them lost 34 to 51% of its time to the hypervisor, had up to 10 times the others' p99, and dropped 0.4 to 0.8% of all lookups in the two rows with 100,000 lookups and one site.
+A generator drops an arrival once 0.25 s of arrivals are in flight. The two hot-key rows had one generator, which lost 28%, and South's offices also sent 1,000 transactions and lookups a second then.
+
+How the limits were counted:
+
+- (a) Each byte crosses the link once, half of them in each direction, at 1.25 GB/s.
+- (b) One round trip to read, one from the client to a node, one to the farthest copy, and a sync of 0.7 ms. The read stays in the site for most of the main job, and the copies do when South is alone.
+- (c) The lease of 0.4 s, which is a setting, plus four round trips for the map and the takeover. The hardware alone would allow about 0.02 s.
+- (d) One copy of each byte across the link. The second is made inside the site meanwhile.
+- (e) The link at 2.1 KB a transaction. The cores would allow 910,000 tx/s at the roofline of 210 us, and 23 machines 440,000.
+- (f) One round trip to the owner, which is across the link for half of the keys.
+
+### Findings
+
+1. **One event loop is the ceiling, and packets are its work.** At the highest rate the loops are 89 to 94% awake, a fifth of that queued for a core, while the machines are 36% idle. A transaction then costs the loops 0.9 ms.
+   2,000 tx/s add 110 packets per transaction to the 3,600 a second of an idle node, whose loop is 11% busy. The network outside the node takes twice the CPU of the node.
+2. **At the registry's load the machines wait, for round trips in sequence.** The read of three keys takes two (8.7 ms), because one node forwards it to the other owners. The commit takes three and a sync (18 ms). The loop's queue (0.5 ms) and the sync (0.8 ms) hardly matter.
+   p99 is set by single slow machines, since a transaction touches about ten. One with 61% of its time withheld answered in 35 ms against 10, and was not bypassed.
+3. **Working disks are evicted, and that made the rebuild's tail.** 31 events declared 90 disks hung or slow, and most were up again within the second. At 40,000 tx/s, one node had 13 such evictions with its device under 25% busy and its loop 98% awake.
+   In the rebuild the link was full until 84 s. Then one node's syncs took 34 ms, and its disks were held down for 16 s, evicted again, and held for 30 s more. Its last 0.3 GB were not placed elsewhere, and took 4 s once it was up.
+4. **A photo costs 7.6 times its size in network traffic and 14 times in writes,** against 4 for each.
+
+## The outcome key's own gain
+
+The benchmark and the workload now send an outcome key that the transaction mutates, as the documented calls of the helpers do. That saves the lock of one volume in seven.
+Three alternating rounds in one cluster of 6 nodes on 8 cores, with a 4 ms link and steps of 3 s. The cluster slowed from round to round, and the key always ran first.
+
+| | With the key | Without |
+|---|---|---|
+| p50 at 8,000 tx/s, ms | 19.0; 16.2; 17.7 | 16.3; 17.5; 17.5 |
+| p50 at 12,000 tx/s, ms | 18.1; 21.8; 23.6 | 19.5; 22.2; 26.1 |
+| Committed of 20,000 tx/s | 18,700; 16,500; 16,300 | 17,900; 16,500; 15,800 |
+
+So it gains at most 4%, which these runs cannot tell from noise. The last row was also limited by the generator's 32 requests in flight per thread and node, which are now 128.
