@@ -111,9 +111,11 @@ def damage_single_files(lab: Lab) -> None:
         pattern = choose(
             [
                 "manifest",
-                "cells/MANIFEST-*",
-                "cells/CURRENT",
-                *["log/*.segment", "cells/*.sst", "cells/values/*.values"] * 3,
+                "cells/*/MANIFEST-*",
+                "cells/*/state",
+                "cells/catalog-*",
+                "cells/*/CURRENT",
+                *["log/*.segment", "cells/*/*.sst", "cells/values/*.values"] * 3,
             ]
         )
         fault = lab.hold_fault(choose(["kill", "power-loss"]), f"node:{node}", duration_s=0.3)

@@ -1,6 +1,7 @@
 #include "sim/simulated_store.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/check.h"
 
@@ -14,6 +15,11 @@ constexpr int kFlushLatencyFactor = 10;
 
 void decrement_count(std::map<VolumeId, int>& counts, VolumeId volume) {
   if (--counts.at(volume) == 0) counts.erase(volume);
+}
+
+VolumeId get_written_volume(const CellWrite& write) {
+  const auto* batch = std::get_if<StoreBatch>(&write);
+  return batch != nullptr ? batch->space.volume : std::get<VolumeRemoval>(write).volume;
 }
 
 }  // namespace
@@ -44,7 +50,10 @@ void SimulatedStore::fail(const char* error) {
   for (CellOperation& operation : cell_operations_) {
     if (operation.write) unflushed_writes_.push_back(std::move(*operation.write));
   }
-  persist_cell_writes(random_.draw_index(unflushed_writes_.size() + 1));
+  std::set<VolumeId> volumes;
+  for (const CellWrite& write : unflushed_writes_) volumes.insert(get_written_volume(write));
+  for (const VolumeId volume : volumes)
+    persist_cell_writes(random_.draw_index(unflushed_writes_.size() + 1), volume);
 }
 
 void SimulatedStore::discard_unsynced_writes() {
@@ -207,8 +216,8 @@ void SimulatedStore::write(StoreBatch batch, Task on_visible) {
   add_cell_operation({.write = std::move(batch), .done = std::move(on_visible)});
 }
 
-void SimulatedStore::flush(Task on_durable) {
-  add_cell_operation({.is_flush = true, .done = std::move(on_durable)});
+void SimulatedStore::flush(VolumeId volume, Task on_durable) {
+  add_cell_operation({.is_flush = true, .flushed_volume = volume, .done = std::move(on_durable)});
 }
 
 void SimulatedStore::create_snapshot(CellSpace /*space*/,
@@ -241,7 +250,7 @@ void SimulatedStore::start_cell_operation() {
       visible_cells_.apply(*operation.write);
       unflushed_writes_.push_back(std::move(*operation.write));
     } else if (operation.is_flush) {
-      persist_cell_writes(unflushed_writes_.size());
+      persist_cell_writes(unflushed_writes_.size(), operation.flushed_volume);
       trim_logs();
     }
     if (!cell_operations_.empty()) start_cell_operation();
@@ -249,16 +258,20 @@ void SimulatedStore::start_cell_operation() {
   });
 }
 
-void SimulatedStore::persist_cell_writes(size_t count) {
-  for (; count > 0; --count) {
-    const CellWrite& write = unflushed_writes_.front();
+void SimulatedStore::persist_cell_writes(size_t count, std::optional<VolumeId> volume) {
+  for (auto next = unflushed_writes_.begin(); count > 0; --count) {
+    const CellWrite& write = *next;
+    if (volume && get_written_volume(write) != *volume) {
+      ++next;
+      continue;
+    }
     disk_.image_.cells.apply(write);
     if (const auto* batch = std::get_if<StoreBatch>(&write)) {
       disk_.observer_.observe_durable_batch(disk_.id_, *batch);
     } else {
       decrement_count(cell_removal_counts_, std::get<VolumeRemoval>(write).volume);
     }
-    unflushed_writes_.pop_front();
+    next = unflushed_writes_.erase(next);
   }
 }
 
@@ -277,7 +290,7 @@ void SimulatedStore::trim_logs() {
 void SimulatedStore::schedule_background_flush() {
   run_io(options_.flush_interval, [this] {
     if (unflushed_writes_.empty() || !disk_.has_background_flush_) return schedule_background_flush();
-    flush([this] { schedule_background_flush(); });
+    add_cell_operation({.is_flush = true, .done = [this] { schedule_background_flush(); }});
   });
 }
 

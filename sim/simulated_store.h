@@ -7,8 +7,8 @@
 
 namespace twinstore::sim {
 
-// The DiskStore of one open Disk. The log and the cells become durable independently; when the store
-// fails or is destroyed, each keeps a random prefix of what was not durable yet.
+// The DiskStore of one open Disk. The log and each volume's cells become durable independently; when the
+// store fails or is destroyed, each keeps a random prefix of what was not durable yet.
 class SimulatedStore final : public DiskStore {
  public:
   explicit SimulatedStore(Disk& disk);
@@ -28,7 +28,7 @@ class SimulatedStore final : public DiskStore {
                 std::function<void(std::vector<LogEntry>)> done) override;
   void write(StoreBatch batch, Task on_visible) override;
   void set_expiry_timestamp(Timestamp timestamp) override { disk_.expiry_timestamp_ = timestamp; }
-  void flush(Task on_durable) override;
+  void flush(VolumeId volume, Task on_durable) override;
   void create_snapshot(CellSpace space,
                        std::function<void(std::shared_ptr<const StoreSnapshot>)> done) override;
   bool try_read(CellSpace space, std::string_view key, CellValue& value) override;
@@ -56,6 +56,8 @@ class SimulatedStore final : public DiskStore {
   struct CellOperation {
     std::optional<CellWrite> write;
     bool is_flush = false;
+    // A flush without one covers all volumes.
+    std::optional<VolumeId> flushed_volume;
     Task done;
   };
 
@@ -82,7 +84,8 @@ class SimulatedStore final : public DiskStore {
 
   void add_cell_operation(CellOperation operation);
   void start_cell_operation();
-  void persist_cell_writes(size_t count);
+  // Among the first `count` unflushed writes, those of `volume`, or of all volumes.
+  void persist_cell_writes(size_t count, std::optional<VolumeId> volume);
   void trim_logs();
   void schedule_background_flush();
   [[nodiscard]] bool is_dropped(std::string_view key, std::string_view value) const;

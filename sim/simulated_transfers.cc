@@ -75,7 +75,7 @@ IngestResult SimulatedStore::add_chunk(CellSpace space, Ingestion& ingestion, st
 }
 
 IngestResult SimulatedStore::persist_chunks(CellSpace space, Ingestion& ingestion) {
-  if (ingestion.progress.is_restarted()) persist_cell_writes(unflushed_writes_.size());
+  if (ingestion.progress.is_restarted()) persist_cell_writes(unflushed_writes_.size(), space.volume);
   for (CellTable* table : {&visible_cells_, &disk_.image_.cells})
     table->replace_cells(space, ingestion.progress.get_durable_key(), ingestion.cells);
   ingestion.cells.clear();

@@ -33,12 +33,14 @@ void BlockingStore::restart_process() {
 
 void BlockingStore::write_batch(StoreBatch batch) {
   ++unfinished_batch_count_;
+  written_volumes_.insert(batch.space.volume);
   store_->write(std::move(batch), [this] { --unfinished_batch_count_; });
   wait_until([this] { return unfinished_batch_count_ < kMaxUnfinishedBatchCount; });
 }
 
 void BlockingStore::flush_writes() {
-  wait_for_value<bool>([&](auto done) { store_->flush([done] { done(true); }); });
+  for (const VolumeId volume : std::exchange(written_volumes_, {}))
+    wait_for_value<bool>([&](auto done) { store_->flush(volume, [done] { done(true); }); });
 }
 
 CellValue BlockingStore::read_cell(CellSpace space, const std::string& key) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <stdexcept>
 
 #include "net/event_loop.h"
@@ -42,6 +43,7 @@ class BlockingStore {
   std::unique_ptr<DirectoryOpener> opener_;
   std::unique_ptr<DiskStore> store_;
   int unfinished_batch_count_ = 0;
+  std::set<VolumeId> written_volumes_;
 };
 
 }  // namespace twinstore

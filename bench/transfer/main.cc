@@ -115,7 +115,8 @@ class TransferBenchmark {
     wait_for_value<bool>([&](auto done) { store.write(std::move(batch), [done] { done(true); }); });
   }
   void flush_store(DiskStore& store) {
-    wait_for_value<bool>([&](auto done) { store.flush([done] { done(true); }); });
+    for (VolumeId volume = 0; volume < options_.volume_count; ++volume)
+      wait_for_value<bool>([&](auto done) { store.flush(volume, [done] { done(true); }); });
   }
 
   std::unique_ptr<DiskStore> open_store(DiskId disk) {

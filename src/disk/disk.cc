@@ -56,7 +56,8 @@ int64_t get_hole_bytes(const struct stat& attributes) {
 }
 
 int64_t get_used_size(const std::string& path, const struct stat& attributes) {
-  return attributes.st_size - (path.ends_with(kSparseFileExtension) ? get_hole_bytes(attributes) : 0);
+  const bool is_sparse = path.ends_with(kSparseFileExtension) || path.ends_with(".blob");
+  return attributes.st_size - (is_sparse ? get_hole_bytes(attributes) : 0);
 }
 
 // Without the holes.

@@ -35,7 +35,7 @@ enum class FileAccess : uint8_t {
   kDirectory,
 };
 
-// Only files with this extension may have holes.
+// Only files with this extension may have holes, and the blob files of disk format 2.
 inline constexpr std::string_view kSparseFileExtension = ".values";
 
 struct ByteRange {

@@ -3,11 +3,9 @@
 #include <rocksdb/env.h>
 #include <rocksdb/file_system.h>
 #include <rocksdb/perf_level.h>
-#include <unistd.h>
 
 #include <map>
 #include <optional>
-#include <thread>
 
 #include "disk/direct_appender.h"
 #include "disk/table_properties_verifier.h"
@@ -33,8 +31,7 @@ struct CachedRead {
 thread_local bool are_reads_refused = false;
 // By path. See ScopedReadCache.
 thread_local std::map<std::string, std::vector<CachedRead>> cached_reads;
-// Has a value on a compaction's thread.
-thread_local std::optional<std::chrono::microseconds> deferred_sleep;
+thread_local ScopedWriteGate::Admit admit_write;
 
 // A full disk is a plain I/O error, so that RocksDB does not try to resume by itself.
 template <typename T>
@@ -176,7 +173,16 @@ class WritableFile final : public rocksdb::FSWritableFile {
 
   using FSWritableFile::Append;
   IOStatus Append(const Slice& data, const IOOptions&, IODebugContext*) override {
-    return convert_result(file_->append(data.ToStringView()));
+    Result<> result;
+    const auto write = [&] { result = file_->append(data.ToStringView()); };
+    // A MANIFEST's record must not be torn.
+    if (!admit_write || file_->get_path().find("/MANIFEST-") != std::string::npos ||
+        file_->get_path().ends_with(".dbtmp")) {
+      write();
+    } else if (!admit_write(data.size(), write)) {
+      return rocksdb::status_to_io_status(rocksdb::Status::ShutdownInProgress());
+    }
+    return convert_result(result);
   }
   IOStatus RangeSync(uint64_t offset, uint64_t size, const IOOptions&, IODebugContext*) override {
     return convert_result(file_->write_back(offset, size));
@@ -243,6 +249,8 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
   }
   IOStatus NewWritableFile(const std::string& path, const FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* file, IODebugContext*) override {
+    // RocksDB goes on without this file, which would cost two syncs at each open and change of an option.
+    if (path.find("/OPTIONS-") != std::string::npos) return IOStatus::NotSupported();
     if (options.use_direct_writes)
       return open_file<DirectWritableFile>(path, FileAccess::kCreateDirect, *file);
     return open_file<WritableFile>(path, FileAccess::kCreate, *file);
@@ -281,68 +289,19 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
   Disk& disk_;
 };
 
-// On a shared core these jobs would take half of the event loop's time. A compaction uses mostly idle time,
-// unless it starts with writes close to a stall (journal/decisions/admission-control.md).
-constexpr int kFlushNiceness = 10;
-constexpr int kCompactionNiceness = 16;
-constexpr int kUrgentCompactionNiceness = 10;
-constexpr double kUrgentCompactionDebt = 0.75;
-
-// Blocks until `job` has run on a thread of its own, because a thread cannot regain its priority.
-void run_with_niceness(int increment, const Task& job) {
-  std::thread([&, work_class = current_work_class] {
-    current_work_class = work_class;
-    // On Linux it applies to the calling thread only. An increase cannot fail.
-    std::ignore = nice(increment);
-    disable_perf_counters();
-    job();
-  }).join();
-}
-
 class DiskEnv final : public rocksdb::EnvWrapper {
  public:
-  DiskEnv(Disk& disk, const std::shared_ptr<ThreadPool>& pool, JobHooks hooks)
-      : EnvWrapper(rocksdb::NewCompositeEnv(std::make_shared<DiskFileSystem>(disk))),
-        hooks_(std::move(hooks)),
-        flush_queue_(pool, 1),
-        compaction_queue_(pool, 1) {
+  DiskEnv(Disk& disk, const std::shared_ptr<ThreadPool>& pool)
+      : EnvWrapper(rocksdb::NewCompositeEnv(std::make_shared<DiskFileSystem>(disk))), queue_(pool, 1) {
     // RocksDB reads this member, which EnvWrapper leaves pointing at an adapter of the wrapper itself.
     file_system_ = target()->GetFileSystem();
   }
-  ~DiskEnv() override {
-    flush_queue_.wait_until_idle();
-    compaction_queue_.wait_until_idle();
-  }
+  ~DiskEnv() override { queue_.wait_until_idle(); }
 
   [[nodiscard]] const char* Name() const override { return "TwinstoreEnv"; }
 
-  void Schedule(void (*function)(void*), void* argument, Priority priority, void*, void (*)(void*)) override {
-    const auto job = [=, this] { hooks_.run_job([=] { function(argument); }); };
-    if (priority == HIGH) {
-      flush_queue_.submit(WorkClass::kBatch, [this, job] {
-        run_with_niceness(hooks_.may_lack_room() ? 0 : kFlushNiceness, job);
-      });
-    } else {
-      compaction_queue_.submit(WorkClass::kResync, [this, job] {
-        hooks_.prepare_compaction();
-        const bool is_urgent = hooks_.get_compaction_debt() >= kUrgentCompactionDebt;
-        const int niceness = is_urgent ? kUrgentCompactionNiceness : kCompactionNiceness;
-        run_with_niceness(hooks_.may_lack_room() ? 0 : niceness, [&job] {
-          deferred_sleep.emplace(0);
-          job();
-          std::this_thread::sleep_for(deferred_sleep.value());
-        });
-      });
-    }
-  }
-  // After postponing a compaction, RocksDB sleeps for 1 s within the job, and deletes no table that is newer
-  // than a running job. A sleep after the job delays the retry equally, without retaining obsolete tables.
-  void SleepForMicroseconds(int microseconds) override {
-    if (deferred_sleep) {
-      *deferred_sleep += std::chrono::microseconds(microseconds);
-    } else {
-      target()->SleepForMicroseconds(microseconds);
-    }
+  void Schedule(void (*function)(void*), void* argument, Priority, void*, void (*)(void*)) override {
+    queue_.submit(WorkClass::kBatch, [=] { function(argument); });
   }
   // Jobs are never cancelled: one that starts during shutdown returns at once.
   int UnSchedule(void*, Priority) override { return 0; }
@@ -350,9 +309,7 @@ class DiskEnv final : public rocksdb::EnvWrapper {
   void IncBackgroundThreadsIfNeeded(int, Priority) override {}
 
  private:
-  const JobHooks hooks_;
-  WorkQueue flush_queue_;
-  WorkQueue compaction_queue_;
+  WorkQueue queue_;
 };
 
 }  // namespace
@@ -369,9 +326,12 @@ ScopedReadRefusal::~ScopedReadRefusal() { are_reads_refused = false; }
 
 void disable_perf_counters() { rocksdb::SetPerfLevel(rocksdb::kDisable); }
 
-std::unique_ptr<rocksdb::Env> create_rocksdb_env(Disk& disk, const std::shared_ptr<ThreadPool>& pool,
-                                                 JobHooks hooks) {
-  return std::make_unique<DiskEnv>(disk, pool, std::move(hooks));
+ScopedWriteGate::ScopedWriteGate(Admit admit) { admit_write = std::move(admit); }
+
+ScopedWriteGate::~ScopedWriteGate() { admit_write = nullptr; }
+
+std::unique_ptr<rocksdb::Env> create_rocksdb_env(Disk& disk, const std::shared_ptr<ThreadPool>& pool) {
+  return std::make_unique<DiskEnv>(disk, pool);
 }
 
 }  // namespace twinstore

@@ -11,22 +11,9 @@ class Env;
 
 namespace twinstore {
 
-// All are called from any thread.
-struct JobHooks {
-  // Returns the backlog of compactions as a fraction of the one that stalls writes.
-  std::function<double()> get_compaction_debt;
-  // If true, jobs start at the writers' CPU priority: a starved one would retain space that the disk lacks.
-  std::function<bool()> may_lack_room = [] { return false; };
-  // Runs before RocksDB selects a manual or automatic compaction, and checks its size. It may block.
-  Task prepare_compaction = [] {};
-  // Runs a flush or compaction, on the thread of low priority that calls it.
-  std::function<void(const Task&)> run_job = [](const Task& job) { job(); };
-};
-
-// An environment for one RocksDB instance. Its file I/O goes through `disk`, and it runs one flush and
-// one compaction at a time on `pool`. Its destructor waits for those jobs.
-std::unique_ptr<rocksdb::Env> create_rocksdb_env(Disk& disk, const std::shared_ptr<ThreadPool>& pool,
-                                                 JobHooks hooks);
+// An environment for the RocksDB instances of one disk. Its file I/O goes through `disk`, and it deletes
+// obsolete tables on `pool`. Its destructor waits for that.
+std::unique_ptr<rocksdb::Env> create_rocksdb_env(Disk& disk, const std::shared_ptr<ThreadPool>& pool);
 
 // Applies to the calling thread. By default RocksDB counts every key comparison in thread-local storage.
 void disable_perf_counters();
@@ -49,6 +36,18 @@ class ScopedReadCache {
   ScopedReadCache(const ScopedReadCache&) = delete;
   ScopedReadCache& operator=(const ScopedReadCache&) = delete;
   ~ScopedReadCache();
+};
+
+// While it exists, this thread appends to a table only through `admit`, which runs the write and returns
+// true, or refuses it. RocksDB takes a refusal for a shutdown: it abandons its compaction, and stays usable.
+class ScopedWriteGate {
+ public:
+  using Admit = std::function<bool(uint64_t byte_count, absl::FunctionRef<void()> write)>;
+
+  explicit ScopedWriteGate(Admit admit);
+  ScopedWriteGate(const ScopedWriteGate&) = delete;
+  ScopedWriteGate& operator=(const ScopedWriteGate&) = delete;
+  ~ScopedWriteGate();
 };
 
 }  // namespace twinstore

@@ -12,6 +12,9 @@ using BlockHandle = TablePropertiesVerifier::BlockHandle;
 
 // The checksum type (1), the handles of the metaindex and the index (40), a version (4) and a magic (8).
 constexpr uint64_t kFooterBytes = 53;
+constexpr size_t kVersionOffset = 41;
+// Of the tables of every release.
+constexpr uint32_t kTableVersion = 5;
 // The compression type (1) and the checksum (4).
 constexpr uint64_t kTrailerBytes = 5;
 // A metaindex stores each key whole, directly before its handle.
@@ -48,9 +51,15 @@ bool has_valid_checksum(std::string_view block) {
 Result<> TablePropertiesVerifier::verify_read(uint64_t offset, std::string_view bytes) {
   if (is_verified_) return {};
   const std::lock_guard lock(mutex_);
-  if (bytes.size() >= kFooterBytes && offset + bytes.size() == table_size_)
-    metaindex_ = decode_handle(bytes.substr(bytes.size() - kFooterBytes + 1));
-  // RocksDB itself refuses a damaged footer or metaindex.
+  if (bytes.size() >= kFooterBytes && offset + bytes.size() == table_size_) {
+    const std::string_view footer = bytes.substr(bytes.size() - kFooterBytes);
+    // No checksum covers it, and with version 1 the decompression of an intact block fails an assertion.
+    if (boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(&footer[kVersionOffset])) !=
+        kTableVersion)
+      return make_error(ErrorCode::kDataLoss, "the footer's format version is not {}", kTableVersion);
+    metaindex_ = decode_handle(footer.substr(1));
+  }
+  // RocksDB itself refuses other damage to the footer, and a damaged metaindex.
   if (const auto block = find_block(metaindex_, offset, bytes); block && has_valid_checksum(*block)) {
     if (const size_t position = block->find(kPropertiesKey); position != std::string_view::npos)
       properties_ = decode_handle(block->substr(position + kPropertiesKey.size()));

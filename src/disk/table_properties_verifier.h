@@ -16,7 +16,8 @@ class TablePropertiesVerifier {
  public:
   explicit TablePropertiesVerifier(uint64_t table_size) : table_size_(table_size) {}
 
-  // Returns kDataLoss if `bytes`, which were read at `offset`, contain a damaged properties block.
+  // Returns kDataLoss if `bytes`, which were read at `offset`, contain a damaged properties block or format
+  // version.
   Result<> verify_read(uint64_t offset, std::string_view bytes);
 
   struct BlockHandle {

@@ -317,7 +317,7 @@ void GapFetcher::finish_entries() {
   if (unflushed_bytes_ < get_max_unflushed_bytes(store)) return handle_success();
   unflushed_bytes_ = 0;
   replica_.write_checkpoint(nullptr);
-  store.flush(lifetime_.bind([this] { handle_success(); }));
+  store.flush(replica_.get_volume(), lifetime_.bind([this] { handle_success(); }));
 }
 
 bool GapFetcher::store_state(wire::FetchReply& reply) {

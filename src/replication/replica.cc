@@ -19,7 +19,7 @@ constexpr size_t kCellBytesPerHeaderByte = 16;
 constexpr size_t kMinLoadBytes = 32 << 10;
 constexpr size_t kMaxLoadBytes = 4 << 20;
 constexpr size_t kMaxEarlyBytes = 1 << 20;
-// A snapshot's position is made durable after this many bytes of chunks. That flushes the disk's memtables.
+// A snapshot's position is made durable after this many bytes of chunks.
 constexpr size_t kStagingFlushBytes = 16 << 20;
 // The loader pauses while the store is this many batches behind.
 constexpr size_t kMaxUnfinishedWrites = 4;
@@ -293,7 +293,7 @@ void Replica::advance_staging(std::string durable_key, uint64_t remaining_bytes)
   write_checkpoint(nullptr);
   if (unflushed_chunk_bytes_ < kStagingFlushBytes) return;
   unflushed_chunk_bytes_ = 0;
-  disk_.store.flush([] {});
+  disk_.store.flush(volume_, [] {});
 }
 
 void Replica::discard_staging() {
@@ -328,7 +328,7 @@ void Replica::finish_staging() {
                      .applied_index = applied_.index},
                     [] {});
   ++volatile_repair_count_;
-  disk_.store.flush(lifetime_.bind([this] { --volatile_repair_count_; }));
+  disk_.store.flush(volume_, lifetime_.bind([this] { --volatile_repair_count_; }));
 }
 
 void Replica::start_salvage(wire::Lineage lineage, const wire::VolumeInfo& volume) {
@@ -404,7 +404,7 @@ void Replica::finish_salvage(bool is_tail_lost, Task on_durable) {
     // A snapshot omits the cells above the state's version, and no log entry writes these.
     state_machine_.raise_max_version(header_.max_salvaged_version());
     write_checkpoint(nullptr);
-    disk_.store.flush(lifetime_.bind([this, on_durable] {
+    disk_.store.flush(volume_, lifetime_.bind([this, on_durable] {
       --volatile_repair_count_;
       on_durable();
     }));

@@ -12,7 +12,7 @@ class Cache;
 namespace twinstore {
 
 // Single cells of one database, kept in the node's block cache. A hit costs one hash look-up, where a
-// RocksDB read searches every memtable and level. Writes fill it only for generations that serve reads,
+// read of the generation searches every run and level. Writes fill it only for generations that serve reads,
 // so a copy that is not an owner pays nothing. Of a large value it holds at most the reference. Thread-safe.
 class CellCache {
  public:

@@ -51,6 +51,10 @@ class ChunkReader {
   static Result<ChunkReader> open(std::string_view chunk);
 
   [[nodiscard]] const ChunkRange& get_range() const { return range_; }
+  // About the size of the keys and values before compression.
+  [[nodiscard]] uint64_t get_cell_bytes() const {
+    return bypassed_values_.size() + (record_bytes_ != 0 ? record_bytes_ : stored_records_.size());
+  }
   // Visits the cells in ascending order, until an error. Each cell is checked before it is visited.
   Result<> read_cells(absl::FunctionRef<Result<>(const ChunkCell&)> visit) const;
 

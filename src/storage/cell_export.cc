@@ -1,22 +1,27 @@
 #include "storage/cell_export.h"
 
 #include "storage/cell_chunk.h"
-#include "storage/cell_iterator.h"
 
 namespace twinstore {
+namespace {
+
+// Bounds the number of tiny cells in a chunk.
+constexpr size_t kCellOverheadBytes = 9;
+
+}  // namespace
 
 Result<ExportedCells> export_cells(CellDatabase& database, const CellExport& request) {
-  const ReadPins::Pin pin(database.get_read_pins());
-  CellIterator iterator =
-      database.create_iterator(get_space_range(kCellKeyTag, request.space, request.start_key));
+  const ReadPins::Pin pin(database.get_read_pins(), request.space);
+  const std::unique_ptr<RowCursor> cursor =
+      database.create_cursor(request.space, get_tag_range(kCellKeyTag, request.start_key));
   ValueReader reader(database.get_values().get_directory(), request.space);
   ChunkWriter writer(request.compresses, request.max_bytes);
   ExportedCells result;
-  for (size_t read_bytes = 0; iterator.is_valid() && read_bytes < request.max_bytes; iterator.advance()) {
-    const std::string_view key = iterator.get_key().substr(kCellKeyPrefixBytes);
-    const std::string_view stored = iterator.get_value();
+  for (size_t read_bytes = 0; cursor->is_valid() && read_bytes < request.max_bytes; cursor->advance()) {
+    const std::string_view key = cursor->get_cell_key();
+    const std::string_view stored = cursor->get_value();
     const std::optional<ValueReference> reference = find_reference(key, stored);
-    read_bytes += kCellKeyPrefixBytes + key.size();
+    read_bytes += kCellOverheadBytes + key.size();
     if (request.omits_cell(reference ? reference->head.get_bytes() : stored)) {
       read_bytes += stored.size();
       continue;
@@ -32,10 +37,10 @@ Result<ExportedCells> export_cells(CellDatabase& database, const CellExport& req
     TWINSTORE_TRY_IO(database.check_result(value));
     writer.add_large_cell(key, *value, reference->extent.checksum);
   }
-  TWINSTORE_TRY_IO(database.check_status(iterator.get_status()));
-  result.is_last = !iterator.is_valid();
+  TWINSTORE_TRY_IO(database.check_result(cursor->get_status()));
+  result.is_last = !cursor->is_valid();
   if (!result.is_last) {
-    result.next_key = iterator.get_key().substr(kCellKeyPrefixBytes);
+    result.next_key = cursor->get_cell_key();
     result.remaining_bytes = database.estimate_space_bytes(request.space, result.next_key);
   }
   result.bytes = writer.finish({request.start_key, result.next_key, result.is_last});

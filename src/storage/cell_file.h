@@ -12,12 +12,12 @@ class FileChecksumGenFactory;
 
 namespace twinstore {
 
-// A table or blob file of RocksDB, or a value file.
+// A table, an outcome file or a value file.
 struct CellFile {
   uint64_t number = 0;
   std::string path;
   uint64_t size = 0;
-  // Of the whole file, computed while it was written and stored in RocksDB's MANIFEST.
+  // Of the whole file, computed while it was written and stored in RocksDB's MANIFEST or the state.
   std::string checksum;
   // Set for a value file, whose values have a checksum each.
   std::optional<CellSpace> value_space;

@@ -1,14 +1,13 @@
 #pragma once
 
-#include <deque>
-
 #include "storage/cell_database.h"
 #include "storage/ingest_progress.h"
 
 namespace twinstore {
 
-// Writes the chunks of one generation into tables and value files, and adds those to the database. Its
-// methods and its destructor block, and must not overlap. An error is the disk's, never the chunk's.
+// Writes the chunks of one generation into tables, outcome files and value files, and adds those to the
+// database. Its methods and its destructor block, and must not overlap. An error is the disk's, never the
+// chunk's.
 class CellIngester {
  public:
   enum class Outcome : uint8_t {
@@ -28,17 +27,7 @@ class CellIngester {
   // Call it in order with the database's writes.
   Result<IngestResult> ingest_files();
 
-  // These replace the two above for a copy that may be abandoned: its files stay outside the database, so the
-  // destructor frees their space at once. The generation must be empty. Add the cells in ascending order.
-  Result<> stage_cell(const ChunkCell& cell);
-  // Call it after the last cell.
-  Result<> sync_staged_cells();
-  [[nodiscard]] bool has_staged_files() const { return !staged_files_.empty(); }
-  // Adds the files of the first staged key range to the database.
-  Result<> ingest_staged_files();
-
  private:
-  class Table;
   struct Files;
 
   Result<> add_cell(const ChunkCell& cell);
@@ -50,8 +39,6 @@ class CellIngester {
   const CellSpace space_;
   IngestProgress progress_;
   std::unique_ptr<Files> files_;
-  std::deque<std::unique_ptr<Files>> staged_files_;
-  // Includes the staged files.
   uint64_t ingested_bytes_ = 0;
 };
 

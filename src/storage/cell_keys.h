@@ -4,24 +4,17 @@
 #include <string_view>
 
 #include "storage/disk_store.h"
-#include "storage/encoding.h"
 
-// The keys of a disk's RocksDB database. docs/formats.md describes them.
+// The keys of a generation's rows. docs/formats.md describes them.
 
 namespace twinstore {
 
-// Followed by a volume, a generation and the cell's own key.
+// Followed by the cell's own key.
 inline constexpr char kCellKeyTag = 'c';
-// Followed by the prefix of a range of cells.
-inline constexpr char kDeletionCountTag = 'd';
-// Followed by a volume.
-inline constexpr char kHeaderKeyTag = 'h';
-// The whole key. It is present once the database holds nothing of disk format 2.
-inline constexpr char kMigratedTag = 'm';
-// Followed by the same fields as kCellKeyTag. Only cells with a large value have this key.
+// Followed by the key of a cell with a large value.
 inline constexpr char kValueIndexTag = 'v';
-// The tag, the volume and the generation.
-inline constexpr size_t kCellKeyPrefixBytes = 9;
+// Its value counts the ingestions into the generation's tables. It is their last key.
+inline constexpr std::string_view kIngestionCountKey = "w";
 
 // The keys in [start, end).
 struct EncodedKeyRange {
@@ -29,32 +22,14 @@ struct EncodedKeyRange {
     return start < other.end && other.start < end;
   }
 
-  bool operator==(const EncodedKeyRange&) const = default;
-
   std::string start;
   std::string end;
 };
 
-inline std::string encode_volume_key(char tag, VolumeId volume) {
-  std::string key(1, tag);
-  append_integer(key, volume);
-  return key;
-}
+inline std::string encode_row_key(char tag, std::string_view key) { return std::string(1, tag).append(key); }
 
-inline std::string encode_space_key(char tag, CellSpace space, std::string_view key = {}) {
-  std::string result = encode_volume_key(tag, space.volume);
-  append_integer(result, space.generation);
-  return result.append(key);
-}
-
-inline CellSpace decode_space(std::string_view encoded_key) {
-  ByteReader reader(encoded_key.substr(1));
-  return {reader.read_integer<VolumeId>(), reader.read_integer<uint32_t>()};
-}
-
-inline bool is_expiring_key(std::string_view encoded_key) {
-  return encoded_key.size() > kCellKeyPrefixBytes && encoded_key[0] == kCellKeyTag &&
-         encoded_key[kCellKeyPrefixBytes] == kExpiringKeyPrefix;
+inline bool is_expiring_row(std::string_view row_key) {
+  return row_key.size() > 1 && row_key[0] == kCellKeyTag && row_key[1] == kExpiringKeyPrefix;
 }
 
 // All keys with `prefix`, whose first byte is a tag.
@@ -65,16 +40,14 @@ inline EncodedKeyRange get_prefix_range(const std::string& prefix) {
   return {prefix, std::move(end)};
 }
 
-// The keys of `space` from `start_key` on.
-inline EncodedKeyRange get_space_range(char tag, CellSpace space, std::string_view start_key = {}) {
-  EncodedKeyRange range = get_prefix_range(encode_space_key(tag, space));
-  range.start += start_key;
-  return range;
+// The rows with `tag` from the cell key `start_key` on.
+inline EncodedKeyRange get_tag_range(char tag, std::string_view start_key = {}) {
+  return {encode_row_key(tag, start_key), get_prefix_range({tag}).end};
 }
 
-// The cells of `space` that do not expire.
-inline EncodedKeyRange get_record_range(CellSpace space) {
-  return get_space_range(kCellKeyTag, space, std::string(1, kExpiringKeyPrefix + 1));
-}
+inline EncodedKeyRange get_expiring_range() { return get_prefix_range({kCellKeyTag, kExpiringKeyPrefix}); }
+
+// The cells and the value index.
+inline EncodedKeyRange get_data_range() { return {{kCellKeyTag}, std::string(kIngestionCountKey)}; }
 
 }  // namespace twinstore

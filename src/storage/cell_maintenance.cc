@@ -2,16 +2,18 @@
 
 #include <algorithm>
 
+#include "storage/generation_set.h"
+
 namespace twinstore {
 namespace {
 
-constexpr int kJobCount = 5;
+constexpr int kJobCount = 6;
 // A periodic search pauses for this many times as long as it took.
 constexpr int kPauseFactor = 50;
 constexpr Duration kMaxPause = 60s;
 // The reclaimer's pause ends once new large values have taken this share of the free space.
 constexpr uint64_t kFreeBytesPerUnsearchedByte = 16;
-constexpr Duration kCompactionLimitInterval = 500ms;
+constexpr Duration kCompactionPollInterval = 100ms;
 // The volumes are measured at least this often while the disk fills.
 constexpr uint64_t kMeasurementStepCount = 100;
 
@@ -27,12 +29,14 @@ CellMaintenance::CellMaintenance(AsyncExecutor& executor, const std::shared_ptr<
       get_space_(std::move(get_space)),
       reclaimer_(std::make_shared<SpaceReclaimer>(*database_)),
       migration_(std::make_shared<CellMigration>(*database_)),
+      compactor_(std::make_shared<CellCompactor>(*database_)),
       queue_(pool, kJobCount) {
-  executor_.post([this] { limit_compactions(); });
+  executor_.post([this] { run_compaction(); });
   executor_.schedule(interval_, [this] {
     reclaim_space();
     advance_migration();
     rebuild_filters();
+    delete_unused_files();
   });
 }
 
@@ -58,13 +62,15 @@ void CellMaintenance::schedule_reclamation(Time pause_end, uint64_t searched_val
 }
 
 void CellMaintenance::advance_migration() {
-  if (database_->is_migrated()) return;
   executor_.execute(
-      queue_, WorkClass::kScrub,
-      [migration = migration_, space = get_space_()] { return migration->advance_migration(space); },
-      [this, start_time = executor_.get_runtime().now()](bool can_continue) {
+      queue_, WorkClass::kScrub, [migration = migration_] { return migration->advance_migration(); },
+      [this, start_time = executor_.get_runtime().now()](CellMigration::Progress progress) {
+        is_migrated_ = progress == CellMigration::Progress::kFinished;
+        if (is_migrated_) return;
         // The pause leaves half of the disk's time to other work.
-        executor_.schedule(can_continue ? executor_.get_runtime().now() - start_time : interval_,
+        executor_.schedule(progress == CellMigration::Progress::kAdvanced
+                               ? executor_.get_runtime().now() - start_time
+                               : interval_,
                            [this] { advance_migration(); });
       });
 }
@@ -75,15 +81,30 @@ void CellMaintenance::rebuild_filters() {
       [this] { executor_.schedule(interval_, [this] { rebuild_filters(); }); });
 }
 
-void CellMaintenance::limit_compactions() {
+void CellMaintenance::delete_unused_files() {
   executor_.execute(
       queue_, WorkClass::kBatch,
-      [database = database_, space = get_space_()] {
-        return database->limit_compactions(space.used_bytes + space.free_bytes);
+      [database = database_]() -> Result<> {
+        for (const std::shared_ptr<Generation>& generation : database->get_generations().list_generations())
+          TWINSTORE_TRY_IO(generation->delete_obsolete_outcome_files());
+        return database->get_generations().delete_dropped_directories();
       },
-      [this] {
-        executor_.schedule(std::min(interval_, kCompactionLimitInterval), [this] { limit_compactions(); });
+      [this] { executor_.schedule(interval_, [this] { delete_unused_files(); }); });
+}
+
+void CellMaintenance::run_compaction() {
+  executor_.execute(
+      queue_, WorkClass::kResync, [compactor = compactor_] { return compactor->run_step(); },
+      [this](bool has_worked) {
+        has_worked ? run_compaction() : schedule_compaction(executor_.get_runtime().now() + interval_);
       });
+}
+
+void CellMaintenance::schedule_compaction(Time latest_time) {
+  executor_.schedule(std::min(interval_, kCompactionPollInterval), [this, latest_time] {
+    const bool is_due = database_->take_compaction_request() || executor_.get_runtime().now() >= latest_time;
+    is_due ? run_compaction() : schedule_compaction(latest_time);
+  });
 }
 
 void CellMaintenance::update_large_volumes() {
@@ -116,16 +137,14 @@ void CellMaintenance::update_large_volumes() {
         usage.used_bytes = get_space_().used_bytes;
         usage_ = std::make_shared<const DiskUsage>(std::move(usage));
         is_measuring_ = false;
-        next_measurement_time_ = executor_.get_runtime().now() +
-                                 (large_volumes_.empty() && database_->is_migrated() ? kMaxPause : interval_);
+        next_measurement_time_ =
+            executor_.get_runtime().now() + (large_volumes_.empty() && is_migrated_ ? kMaxPause : interval_);
       });
 }
 
 Task CellMaintenance::create_close_task() const {
-  return [database = database_, queue = queue_] {
-    database->cancel_compactions();
-    queue.wait_until_idle();
-  };
+  compactor_->cancel();
+  return [queue = queue_] { queue.wait_until_idle(); };
 }
 
 }  // namespace twinstore

@@ -1,13 +1,19 @@
 #pragma once
 
+#include "storage/cell_compactor.h"
 #include "storage/cell_store.h"
 #include "storage/space_reclaimer.h"
 #include "upgrade/storage/cell_migration.h"
 
 namespace twinstore {
 
-// Runs an open disk's reclamation, migration and filter rebuilds in the background, and measures its volumes.
-// Use it on the event loop.
+struct DiskSpace {
+  uint64_t used_bytes = 0;
+  uint64_t free_bytes = 0;
+};
+
+// Runs an open disk's compactions, reclamation, migration and filter rebuilds in the background, and measures
+// its volumes. Use it on the event loop.
 class CellMaintenance {
  public:
   CellMaintenance(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool, const CellStore& cells,
@@ -28,7 +34,10 @@ class CellMaintenance {
   void schedule_reclamation(Time pause_end, uint64_t searched_value_bytes);
   void advance_migration();
   void rebuild_filters();
-  void limit_compactions();
+  void delete_unused_files();
+  void run_compaction();
+  // Compacts once the tables have changed, and at `latest_time` at the latest.
+  void schedule_compaction(Time latest_time);
 
   AsyncExecutor& executor_;
   const CellStore& cells_;
@@ -37,7 +46,8 @@ class CellMaintenance {
   const std::function<DiskSpace()> get_space_;
   const std::shared_ptr<SpaceReclaimer> reclaimer_;
   const std::shared_ptr<CellMigration> migration_;
-  // Each of the five jobs has at most one task in it.
+  const std::shared_ptr<CellCompactor> compactor_;
+  // Each of the six jobs has at most one task in it.
   WorkQueue queue_;
   std::map<VolumeId, uint64_t> large_volumes_;
   std::shared_ptr<const DiskUsage> usage_;
@@ -45,6 +55,7 @@ class CellMaintenance {
   DiskSpace measured_space_;
   Time next_measurement_time_{};
   bool is_measuring_ = false;
+  bool is_migrated_ = false;
 };
 
 }  // namespace twinstore

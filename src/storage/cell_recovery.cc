@@ -2,22 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <regex>
 
-#include "storage/cell_ingester.h"
-#include "storage/cell_iterator.h"
 #include "storage/cell_verification.h"
-#include "storage/disk_layout.h"
-#include "storage/rocksdb_options.h"
-#include "storage/space_reclaimer.h"
+#include "storage/generation_set.h"
+#include "upgrade/storage/shared_database.h"
 
 namespace twinstore {
 namespace {
-
-constexpr size_t kCopyBatchBytes = size_t{256} << 10;
-constexpr uint64_t kCapacityBytesPerMarginByte = 64;
-
-std::string get_replacement_directory(const Disk& disk) { return get_cell_directory(disk) += ".new"; }
 
 bool is_data_loss(const auto& result) { return !result && result.error().code == ErrorCode::kDataLoss; }
 
@@ -27,283 +20,255 @@ std::string identify_damage(const Error& error) {
   return std::regex_replace(error.message, checksum_field, "");
 }
 
-// Returns kDataLoss only if two calls of `attempt` find the same damage. Different damage is kUnavailable.
+// A missing directory has none.
+Result<std::vector<std::string>> list_names(Disk& disk, const std::string& directory) {
+  auto names = disk.list_directory(directory);
+  if (!names && names.error().code == ErrorCode::kNotFound) return std::vector<std::string>();
+  return names;
+}
+
+// Otherwise a second attempt would see the same wrong bytes.
+void evict_cached_pages(Disk& disk, const std::string& directory) {
+  for (const std::string& name : list_names(disk, directory).value_or(std::vector<std::string>())) {
+    if (const auto file = disk.open_file(std::filesystem::path(directory) / name, FileAccess::kRead))
+      (*file)->evict_pages(0, 0);
+  }
+}
+
+// Returns kDataLoss only if two calls of `attempt`, which reads in `directory`, find the same damage.
+// Different damage is kUnavailable.
 template <typename Attempt>
-auto confirm_data_loss(const Attempt& attempt) -> decltype(attempt()) {
+auto confirm_data_loss(Disk& disk, const std::string& directory, const Attempt& attempt)
+    -> decltype(attempt()) {
   auto first = attempt();
   if (!is_data_loss(first)) return first;
+  evict_cached_pages(disk, directory);
   auto second = attempt();
   if (!is_data_loss(second) || identify_damage(second.error()) == identify_damage(first.error()))
     return second;
   return make_error(ErrorCode::kUnavailable, "{}", second.error().message);
 }
 
-// Discards what RocksDB and the page cache have read from `source`.
-Result<> reopen_source(CellDatabase& source) {
-  Disk& disk = source.get_values().get_directory().disk;
-  for (const CellFile& file : list_cell_files(source)) {
-    if (const auto opened = disk.open_file(file.path, FileAccess::kRead))
-      (*opened)->evict_pages(0, file.size);
-  }
-  // Frees the blocks of the files that a failed copy has deleted.
-  TWINSTORE_TRY_IO(disk.sync_directory(source.get_directory()));
-  const Result<> opened = source.open(CellOpenMode::kReadOnly);
-  return opened ? opened : make_error(ErrorCode::kUnavailable, "{}", opened.error().message);
-}
-
-// confirm_data_loss() for a function that reads the open `source`. After kUnavailable it may be closed.
-template <typename Read>
-auto read_source(CellDatabase& source, const Read& read) {
-  bool is_retry = false;
-  return confirm_data_loss([&]() -> decltype(read()) {
-    if (std::exchange(is_retry, true)) TWINSTORE_TRY_IO(reopen_source(source));
-    return read();
-  });
-}
-
-// Compaction of the copy needs some space too.
-Result<bool> has_space_for_copy(Disk& disk) {
-  const auto cell_bytes = disk.measure_directory(get_cell_directory(disk));
-  TWINSTORE_TRY_IO(cell_bytes);
-  return disk.measure_free_space().map([&](uint64_t free_bytes) { return free_bytes > *cell_bytes / 4 * 5; });
-}
-
-// Exists in a cell directory whose copied volumes are being deleted. Its replacement is then never discarded.
-std::string get_incomplete_path(const std::string& directory) { return directory + "/INCOMPLETE"; }
-
-// Fails unless `pending_bytes` fit. Leaves room for the next batch, for the buffers of the open files, and
-// for the log segment that the open starts.
-Result<> check_copy_space(CellDatabase& target, uint64_t pending_bytes) {
-  TWINSTORE_TRY_IO(target.limit_compactions(UINT64_MAX));
-  Disk& disk = target.get_values().get_directory().disk;
-  const Result<uint64_t> free_bytes = disk.measure_free_space();
-  TWINSTORE_TRY_IO(free_bytes);
-  const uint64_t capacity_bytes = disk.get_used_bytes() + *free_bytes;
-  if (*free_bytes < pending_bytes + (4 * kCopyBatchBytes) + (capacity_bytes / kCapacityBytesPerMarginByte))
-    return make_error(ErrorCode::kResourceExhausted, "the disk has only {} free bytes", *free_bytes);
-  return {};
-}
-
-using StagedGenerations = std::map<CellSpace, CellIngester>;
-
-// Writes the cells of `volume` to files that `target` can ingest. It bypasses the memtables, whose flushes
-// and compactions would take space after the check, and need more to free it.
-Result<> stage_volume(CellDatabase& source, VolumeId volume, CellDatabase& target,
-                      StagedGenerations& generations) {
-  const ReadPins::Pin pin(source.get_read_pins());
-  CellIterator iterator = source.create_iterator(get_prefix_range(encode_volume_key(kCellKeyTag, volume)));
-  while (iterator.is_valid()) {
-    const CellSpace space = decode_space(iterator.get_key());
-    CellIngester& ingester = generations.try_emplace(space, target, space).first->second;
-    ValueReader reader(source.get_values().get_directory(), space);
-    for (size_t unchecked_bytes = kCopyBatchBytes;
-         iterator.is_valid() && decode_space(iterator.get_key()) == space; iterator.advance()) {
-      const std::string_view key = iterator.get_key().substr(kCellKeyPrefixBytes);
-      std::string value(iterator.get_value());
-      TWINSTORE_TRY_IO(reader.resolve_reference(key, value));
-      unchecked_bytes += iterator.get_key().size() + value.size();
-      if (unchecked_bytes >= kCopyBatchBytes) {
-        TWINSTORE_TRY_IO(check_copy_space(target, value.size()));
-        unchecked_bytes = 0;
-      }
-      TWINSTORE_TRY_IO(ingester.stage_cell({.key = key, .value = value}));
-    }
-    TWINSTORE_TRY_IO(ingester.sync_staged_cells());
-  }
-  return convert_status(iterator.get_status());
-}
-
-// Deletes the files of `source` that only `copied_volumes` need, and that no read of `other_volumes` opens.
-Result<> remove_copied_files(CellDatabase& source, const std::set<VolumeId>& copied_volumes,
-                             const std::set<VolumeId>& other_volumes) {
-  const ValueDirectory& values = source.get_values().get_directory();
-  const auto is_copied = [&](const std::string& key) {
-    return key.starts_with(kCellKeyTag) && copied_volumes.contains(decode_space(key).volume);
+// `shared` may be null.
+Result<std::shared_ptr<Generation>> load_generation(CellContext& context, CellSpace space,
+                                                    CellCatalog::Entry entry,
+                                                    const std::shared_ptr<SharedDatabase>& shared,
+                                                    CellOpenMode mode) {
+  const GenerationId id{space, entry.directory_number};
+  const auto create_base = [&](const std::string& key) {
+    return shared ? shared->create_base(space, key) : nullptr;
   };
-  std::vector<std::string> paths;
-  for (const SortedTable& table : source.list_sorted_tables()) {
-    if (is_copied(table.keys.start) && is_copied(table.keys.end) &&
-        std::ranges::none_of(other_volumes, [&](VolumeId volume) {
-          return table.seek_keys.overlaps(get_prefix_range(encode_volume_key(kCellKeyTag, volume)));
-        }))
-      paths.push_back(table.path);
+  if (entry.has_directory) {
+    auto generation = std::make_shared<Generation>(context, id);
+    return generation->load(mode, create_base).map([&] { return generation; });
   }
-  for (const auto& [space, files] : source.get_values().list_files()) {
-    if (!copied_volumes.contains(space.volume)) continue;
-    for (const auto& [number, size] : files) paths.push_back(values.get_file_path(space, number));
-  }
-  for (const std::string& path : paths) TWINSTORE_TRY_IO(values.disk.remove_file(path));
-  // The file system frees the blocks once the deletion is durable, and the tables are closed.
-  TWINSTORE_TRY_IO(values.disk.sync_directory(source.get_directory()));
-  return source.open(CellOpenMode::kReadOnly);
-}
-
-Result<> discard_volume(CellDatabase& target, VolumeId volume) {
-  TWINSTORE_TRY_IO(target.remove_volume_tables(volume));
-  const CellMutation removal = VolumeRemoval{volume};
-  TWINSTORE_TRY_IO(target.write({&removal, 1}));
-  return SpaceReclaimer(target).reclaim_space(0).map([](Duration) {});
-}
-
-// Returns whether `target` has the whole volume.
-Result<bool> try_copy_volume(CellDatabase& source, VolumeId volume, CellDatabase& target) {
-  const Result<std::optional<VolumeHeader>> header = target.read_header(volume);
-  TWINSTORE_TRY_IO(header);
-  if (*header && !(*header)->header.empty()) {
-    if ((*header)->applied_index > 0) return true;
-    // An operator has moved the quarantine back, and the volume's rebuild has not finished.
-    const auto original = read_source(source, [&] { return source.read_header(volume); });
-    if (!is_data_loss(original)) TWINSTORE_TRY_IO(original);
-    if (!original || !*original) return false;
-    if ((*original)->applied_index == 0) return true;
-  }
-  if (*header) TWINSTORE_TRY_IO(discard_volume(target, volume));
-  const Result<> copied = read_source(source, [&]() -> Result<> {
-    Result<> result = copy_volume(source, volume, target);
-    if (result) return {};
-    const Result<std::optional<VolumeHeader>> partial_header = target.read_header(volume);
-    if (partial_header && !*partial_header) return result;
-    // The volume is readable and fits, so the error is that of `target`. The next open repeats the copy.
-    return make_error(ErrorCode::kUnavailable, "{}", result.error().message);
+  if (!shared)
+    return make_error(ErrorCode::kDataLoss, "volume {} is not migrated, and not readable", space.volume);
+  return shared->read_header(space.volume).map([&](std::shared_ptr<const VolumeHeader> header) {
+    return std::make_shared<Generation>(context, id, create_base(get_data_range().start), std::move(header));
   });
-  if (copied || (!is_data_loss(copied) && copied.error().code != ErrorCode::kResourceExhausted))
-    return copied.map([] { return true; });
-  spdlog::error("volume {} in {} {}: {}", volume, source.get_directory(),
-                is_data_loss(copied) ? "is not readable" : "has no space for a copy", copied.error().message);
-  return false;
 }
 
-Result<> copy_readable_volumes(Disk& disk, const CellDatabaseOptions& options, std::set<VolumeId> volumes,
-                               CellDatabase& target) {
-  const std::string directory = get_cell_directory(disk);
-  CellDatabase source(disk, directory, options);
-  const Result<> opened = confirm_data_loss([&] { return source.open(CellOpenMode::kReadOnly); });
-  if (is_data_loss(opened)) {
-    spdlog::error("no volume of {} is readable: {}", directory, opened.error().message);
-    return {};
+// A disk of an earlier format has none. Its catalog has the sequence number of its SharedDatabase, and lists
+// no generation yet; `shared_volumes` then receives that database's volumes.
+Result<CellCatalog> load_catalog(CellContext& context, uint64_t min_sequence,
+                                 std::set<VolumeId>& shared_volumes) {
+  Result<CellCatalog> catalog = read_cell_catalog(context.disk, context.directory);
+  if (!catalog && catalog.error().code == ErrorCode::kNotFound) {
+    const auto names = list_names(context.disk, context.directory);
+    TWINSTORE_TRY_IO(names);
+    if (std::ranges::any_of(*names,
+                            [](const std::string& name) { return parse_directory_name(name).has_value(); }))
+      return make_error(ErrorCode::kDataLoss, "{}", catalog.error().message);
+    const auto shared = SharedDatabase::open(context, CellOpenMode::kReadOnly, 0);
+    TWINSTORE_TRY_IO(shared);
+    catalog = (*shared)->list_volumes().map([&](std::set<VolumeId> volumes) {
+      shared_volumes = std::move(volumes);
+      return CellCatalog{.sequence = (*shared)->get_sequence(), .shared_sequence = (*shared)->get_sequence()};
+    });
   }
-  TWINSTORE_TRY_IO(opened);
-  const Result<bool> has_space = has_space_for_copy(disk);
-  TWINSTORE_TRY_IO(has_space);
-  if (!*has_space) TWINSTORE_TRY_IO(disk.replace_file(get_incomplete_path(directory), ""));
-  const Result<VolumeHeaders> headers = read_source(source, [&] { return source.read_headers(); });
-  if (!is_data_loss(headers)) TWINSTORE_TRY_IO(headers);
-  for (const auto& [id, header] : headers.value_or(VolumeHeaders())) volumes.insert(id);
-  std::set<VolumeId> copied_volumes;
-  for (const VolumeId volume : std::set(volumes)) {
-    const Result<bool> is_copied = try_copy_volume(source, volume, target);
-    TWINSTORE_TRY_IO(is_copied);
-    if (!*is_copied || *has_space) continue;
-    copied_volumes.insert(volumes.extract(volume));
-    TWINSTORE_TRY_IO(remove_copied_files(source, copied_volumes, volumes));
+  if (!catalog || catalog->sequence >= min_sequence) return catalog;
+  return make_error(ErrorCode::kDataLoss, "the cells end at sequence number {}, but {} was durable",
+                    catalog->sequence, min_sequence);
+}
+
+// Null if the catalog needs none.
+Result<std::shared_ptr<SharedDatabase>> open_shared_database(CellContext& context, const CellCatalog& catalog,
+                                                             CellOpenMode mode) {
+  if (!catalog.shared_sequence) return nullptr;
+  return SharedDatabase::open(context, mode, *catalog.shared_sequence);
+}
+
+// Adds the volume's header to `survey`, and finishes a drop that a crash has interrupted.
+Result<> survey_volume(CellDatabase& database, VolumeId volume, const std::shared_ptr<SharedDatabase>& shared,
+                       bool verify_checksums, CellSurvey& survey) {
+  CellContext& context = database.get_context();
+  auto& entries = survey.catalog.generations;
+  if (const auto first = entries.lower_bound({volume, 0});
+      shared && (first == entries.end() || first->first.volume != volume)) {
+    const auto spaces =
+        confirm_data_loss(context.disk, context.directory, [&] { return shared->list_generations(volume); });
+    TWINSTORE_TRY_IO(spaces);
+    const uint64_t last_number = entries.empty() ? 0 : entries.rbegin()->second.directory_number;
+    for (size_t index = 0; index < spaces->size(); ++index)
+      entries[spaces->at(index)] = {last_number + index + 1, false};
   }
-  TWINSTORE_TRY_IO(target.flush());
+  std::shared_ptr<const VolumeHeader> newest;
+  for (auto entry = entries.lower_bound({volume, 0}); entry != entries.end() && entry->first.volume == volume;
+       ++entry) {
+    const std::string directory =
+        context.directory + '/' + format_directory_name({entry->first, entry->second.directory_number});
+    const auto header = confirm_data_loss(context.disk, directory, [&]() -> Result<decltype(newest)> {
+      const auto generation =
+          load_generation(context, entry->first, entry->second, shared, CellOpenMode::kReadOnly);
+      TWINSTORE_TRY_IO(generation);
+      if (verify_checksums) TWINSTORE_TRY_IO(verify_generation(database, **generation));
+      return (*generation)->get_view()->header;
+    });
+    TWINSTORE_TRY_IO(header);
+    if (*header && (!newest || newest->number < (*header)->number)) newest = *header;
+  }
+  if (!newest) return {};
+  survey.headers[volume] = newest;
+  std::erase_if(
+      entries, [&](const auto& entry) { return entry.second.directory_number == newest->dropped_directory; });
   return {};
 }
 
-// Continues the replacement of an incomplete directory. A damaged replacement is quarantined.
-Result<> open_replacement(Disk& disk, CellDatabase& replacement,
-                          const std::filesystem::path& quarantine_directory) {
-  const std::filesystem::path directory = replacement.get_directory();
-  const Result<bool> exists = disk.has_path(directory);
-  TWINSTORE_TRY_IO(exists);
-  if (*exists) {
-    const auto reclaimed = confirm_data_loss([&]() -> Result<Duration> {
-      TWINSTORE_TRY_IO(open_cells(replacement, CellOpenMode::kExisting, {.verify_checksums = true}));
-      // An interrupted copy may have left value files.
-      return SpaceReclaimer(replacement).reclaim_space(0);
-    });
-    if (!is_data_loss(reclaimed)) return reclaimed.map([](Duration) {});
-    replacement.close();
-    TWINSTORE_TRY_IO(disk.create_directory(quarantine_directory));
-    TWINSTORE_TRY_IO(disk.rename_file(directory, quarantine_directory / directory.filename()));
+// Moves the entries of `directory` that `is_moved` accepts.
+Result<> move_entries(Disk& disk, const std::string& directory, const std::filesystem::path& target,
+                      absl::FunctionRef<bool(const std::string&)> is_moved) {
+  const auto names = list_names(disk, directory);
+  TWINSTORE_TRY_IO(names);
+  TWINSTORE_TRY_IO(disk.create_directory(target));
+  for (const std::string& name : *names) {
+    if (is_moved(name))
+      TWINSTORE_TRY_IO(disk.rename_file(std::filesystem::path(directory) / name, target / name));
   }
-  return replacement.open(CellOpenMode::kCreate);
+  return disk.sync_directory(target);
+}
+
+Result<> quarantine_volumes(CellDatabase& database, const CellSurvey& survey,
+                            const std::filesystem::path& quarantine_directory) {
+  CellContext& context = database.get_context();
+  const std::filesystem::path target = quarantine_directory / "cells";
+  TWINSTORE_TRY_IO(context.disk.create_directory(quarantine_directory));
+  spdlog::error("the damaged cells are kept in {} until an operator removes them", target.string());
+  if (survey.is_catalog_damaged)
+    return move_entries(context.disk, context.directory, target, [](const std::string&) { return true; });
+  TWINSTORE_TRY_IO(move_entries(context.disk, context.directory, target, [&](const std::string& name) {
+    const std::optional<GenerationId> id = parse_directory_name(name);
+    return id && survey.damaged_volumes.contains(id->space.volume);
+  }));
+  // Other volumes may still read these.
+  for (const std::string& name : survey.shared_file_names) {
+    const Result<> linked = context.disk.link_file(context.directory + '/' + name, target / name);
+    if (!linked && linked.error().code != ErrorCode::kNotFound) return linked;
+  }
+  TWINSTORE_TRY_IO(context.disk.sync_directory(target));
+  return move_entries(context.disk, database.get_values().get_directory().path, target / "values",
+                      [&](const std::string& name) {
+                        const auto id = parse_value_file_name(name);
+                        return id && survey.damaged_volumes.contains(id->first.volume);
+                      });
+}
+
+Result<> delete_unlisted_files(CellContext& context, const CellCatalog& catalog) {
+  const auto names = context.disk.list_directory(context.directory);
+  TWINSTORE_TRY_IO(names);
+  for (const std::string& name : *names) {
+    const std::string path = context.directory + '/' + name;
+    if (name.ends_with(kTemporaryTableSuffix)) TWINSTORE_TRY_IO(context.disk.remove_file(path));
+    const std::optional<GenerationId> id = parse_directory_name(name);
+    if (!id) continue;
+    const auto entry = catalog.generations.find(id->space);
+    if (entry == catalog.generations.end() || entry->second != CellCatalog::Entry{id->directory_number, true})
+      TWINSTORE_TRY_IO(context.disk.remove_directory(path));
+  }
+  return catalog.shared_sequence ? Result<>() : delete_shared_files(context);
 }
 
 }  // namespace
 
-Result<> copy_volume(CellDatabase& source, VolumeId volume, CellDatabase& target) {
-  const Result<std::optional<VolumeHeader>> header = source.read_header(volume);
-  TWINSTORE_TRY_IO(header);
-  if (!*header) return {};
-  StagedGenerations generations;
-  TWINSTORE_TRY_IO(stage_volume(source, volume, target, generations));
-  TWINSTORE_TRY_IO(check_copy_space(target, (*header)->header.size()));
-  const auto write_header = [&](std::string contents) -> Result<> {
-    const CellMutation batch = StoreBatch{
-        .space = {volume}, .header = std::move(contents), .applied_index = (*header)->applied_index};
-    TWINSTORE_TRY_IO(target.write({&batch, 1}));
-    return target.flush().map([](uint64_t) {});
-  };
-  if (!generations.empty()) TWINSTORE_TRY_IO(write_header(""));
-  for (auto& [space, ingester] : generations) {
-    while (ingester.has_staged_files()) {
-      TWINSTORE_TRY_IO(ingester.ingest_staged_files());
-      TWINSTORE_TRY_IO(target.limit_compactions(UINT64_MAX));
-    }
-  }
-  return write_header((*header)->header);
+Result<> format_cells(CellDatabase& database) {
+  CellContext& context = database.get_context();
+  const auto names = list_names(context.disk, context.directory);
+  TWINSTORE_TRY_IO(names);
+  if (!std::ranges::all_of(*names, [](const std::string& name) { return name.ends_with(".tmp"); })) return {};
+  TWINSTORE_TRY_IO(context.disk.create_directory(context.directory));
+  return write_cell_catalog(context.disk, context.directory, {});
 }
 
-Result<> check_cells(CellDatabase& database, CellChecks checks) {
-  const Result<bool> is_incomplete =
-      database.get_values().get_directory().disk.has_path(get_incomplete_path(database.get_directory()));
-  TWINSTORE_TRY_IO(is_incomplete);
-  if (*is_incomplete)
-    return make_error(ErrorCode::kDataLoss, "the replacement of damaged cells is unfinished");
-  if (database.get_sequence() < checks.min_sequence) {
-    return make_error(ErrorCode::kDataLoss, "the cells end at sequence number {}, but {} was durable",
-                      database.get_sequence(), checks.min_sequence);
+Result<CellSurvey> survey_cells(CellDatabase& database, CellChecks checks) {
+  database.close();
+  CellContext& context = database.get_context();
+  std::set<VolumeId> volumes;
+  Result<CellCatalog> catalog = confirm_data_loss(
+      context.disk, context.directory, [&] { return load_catalog(context, checks.min_sequence, volumes); });
+  if (is_data_loss(catalog)) {
+    return CellSurvey{.catalog = {.sequence = checks.min_sequence},
+                      .is_catalog_damaged = true,
+                      .damage = {catalog.error().message}};
   }
-  return checks.verify_checksums ? verify_all_cells(database) : Result<>();
-}
-
-Result<VolumeHeaders> open_cells(CellDatabase& database, CellOpenMode mode, CellChecks checks) {
-  return confirm_data_loss([&]() -> Result<VolumeHeaders> {
-    // A read-only database starts no compaction and deletes no file.
-    if (mode == CellOpenMode::kExisting) {
-      TWINSTORE_TRY_IO(database.open(CellOpenMode::kReadOnly));
-      TWINSTORE_TRY_IO(check_cells(database, checks));
-    }
-    TWINSTORE_TRY_IO(database.open(mode));
-    return database.read_headers();
+  TWINSTORE_TRY_IO(catalog);
+  CellSurvey survey{.catalog = std::move(*catalog)};
+  const auto shared = confirm_data_loss(context.disk, context.directory, [&] {
+    return open_shared_database(context, survey.catalog, CellOpenMode::kReadOnly);
   });
-}
-
-Result<> replace_damaged_cells(Disk& disk, const CellDatabaseOptions& options, std::set<VolumeId> volumes,
-                               const std::filesystem::path& quarantine_directory) {
-  const std::filesystem::path directory = get_cell_directory(disk);
-  const Result<bool> has_cells = disk.has_path(directory);
-  TWINSTORE_TRY_IO(has_cells);
-  // resolve_cell_replacement() takes a replacement without an original as complete.
-  if (!*has_cells) return CellDatabase(disk, directory, options).open(CellOpenMode::kCreate);
-  {
-    CellDatabase replacement(disk, get_replacement_directory(disk), options);
-    TWINSTORE_TRY_IO(open_replacement(disk, replacement, quarantine_directory));
-    TWINSTORE_TRY_IO(copy_readable_volumes(disk, options, std::move(volumes), replacement));
+  if (is_data_loss(shared)) {
+    survey.damage.push_back(shared.error().message);
+    survey.catalog.shared_sequence.reset();
+    const auto names = list_shared_file_names(context);
+    TWINSTORE_TRY_IO(names);
+    survey.shared_file_names.insert(names->begin(), names->end());
+  } else {
+    TWINSTORE_TRY_IO(shared);
   }
-  TWINSTORE_TRY_IO(disk.create_directory(quarantine_directory));
-  TWINSTORE_TRY_IO(disk.rename_file(directory, quarantine_directory / directory.filename()));
-  TWINSTORE_TRY_IO(disk.sync_directory(quarantine_directory));
-  spdlog::error("the damaged cells are kept in {} until an operator removes them",
-                quarantine_directory.string());
-  return resolve_cell_replacement(disk);
+  for (const auto& [space, entry] : survey.catalog.generations) volumes.insert(space.volume);
+  for (const VolumeId volume : volumes) {
+    const Result<> result =
+        survey_volume(database, volume, shared.value_or(nullptr), checks.verify_checksums, survey);
+    if (!is_data_loss(result)) {
+      TWINSTORE_TRY_IO(result);
+      continue;
+    }
+    survey.damaged_volumes.insert(volume);
+    if (shared && *shared) {
+      for (std::string& name : (*shared)->list_file_names(volume))
+        survey.shared_file_names.insert(std::move(name));
+    }
+    survey.damage.push_back(fmt::format("volume {}: {}", volume, result.error().message));
+    std::erase_if(survey.catalog.generations,
+                  [&](const auto& entry) { return entry.first.volume == volume; });
+  }
+  return survey;
 }
 
-Result<> resolve_cell_replacement(Disk& disk) {
-  const std::string replacement = get_replacement_directory(disk);
-  const Result<bool> has_replacement = disk.has_path(replacement);
-  TWINSTORE_TRY_IO(has_replacement);
-  if (!*has_replacement) return {};
-  const Result<bool> has_original = disk.has_path(get_cell_directory(disk));
-  TWINSTORE_TRY_IO(has_original);
-  const Result<bool> is_incomplete = disk.has_path(get_incomplete_path(get_cell_directory(disk)));
-  if (is_incomplete.value_or(true)) return is_incomplete.map([](bool) {});
-  // While the original is complete, the replacement holds nothing but a partial copy of it.
-  TWINSTORE_TRY_IO(*has_original ? disk.remove_directory(replacement)
-                                 : disk.rename_file(replacement, get_cell_directory(disk)));
-  return disk.sync_directory(disk.get_directory());
+Result<> open_cells(CellDatabase& database, CellSurvey survey,
+                    const std::filesystem::path& quarantine_directory) {
+  CellContext& context = database.get_context();
+  for (const std::string& finding : survey.damage)
+    spdlog::error("{} is damaged: {}", context.directory, finding);
+  TWINSTORE_TRY_IO(context.disk.create_directory(context.directory));
+  if (!survey.damage.empty()) TWINSTORE_TRY_IO(quarantine_volumes(database, survey, quarantine_directory));
+  TWINSTORE_TRY_IO(context.disk.create_directory(database.get_values().get_directory().path));
+  // This also repairs a damaged or outdated copy.
+  CellCatalog& catalog = survey.catalog;
+  ++catalog.sequence;
+  TWINSTORE_TRY_IO(write_cell_catalog(context.disk, context.directory, catalog));
+  TWINSTORE_TRY_IO(delete_unlisted_files(context, catalog));
+  TWINSTORE_TRY_IO(database.get_values().remove_temporary_files());
+  TWINSTORE_TRY_IO(context.budget.measure_capacity());
+
+  const auto shared = open_shared_database(context, catalog, CellOpenMode::kExisting);
+  TWINSTORE_TRY_IO(database.check_result(shared));
+  Generations generations;
+  for (const auto& [space, entry] : catalog.generations) {
+    auto generation = load_generation(context, space, entry, *shared, CellOpenMode::kExisting);
+    TWINSTORE_TRY_IO(database.check_result(generation));
+    generations.push_back(std::move(*generation));
+  }
+  return database.open(catalog, generations, *shared);
 }
 
 }  // namespace twinstore

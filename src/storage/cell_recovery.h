@@ -1,41 +1,42 @@
 #pragma once
 
-#include <set>
-
+#include "storage/cell_catalog.h"
 #include "storage/cell_database.h"
 
-// Finds and repairs damage to a disk's cells. These functions block.
+// Opens a disk's cells, and finds and isolates damage to them. These functions block.
 
 namespace twinstore {
 
-using VolumeHeaders = std::map<VolumeId, VolumeHeader>;
-
 struct CellChecks {
-  // RocksDB takes a shortened MANIFEST for a torn write. A sequence number below this one reveals the loss.
+  // A catalog with a lower sequence number has lost durable changes.
   uint64_t min_sequence = 0;
   bool verify_checksums = false;
 };
 
-// Copies the volume's header and cells durably. Fails with kResourceExhausted before the disk is out of
-// space. That error, or one of `source`, leaves `target` and the free space unchanged. After a crash or an
-// error of `target`, it may hold a part of the cells, under an empty header.
-Result<> copy_volume(CellDatabase& source, VolumeId volume, CellDatabase& target);
+// What a disk's cells hold, as read without changing them.
+struct CellSurvey {
+  // Without the damaged volumes.
+  CellCatalog catalog;
+  VolumeHeaders headers;
+  std::set<VolumeId> damaged_volumes;
+  // The files of the SharedDatabase that those need.
+  std::set<std::string> shared_file_names;
+  // The list of volumes itself is lost.
+  bool is_catalog_damaged = false;
+  // One description for each finding.
+  std::vector<std::string> damage;
+};
 
-// Fails with kDataLoss if the open `database` is damaged.
-Result<> check_cells(CellDatabase& database, CellChecks checks);
+// Gives a new disk an empty catalog. Does nothing if the cell directory has other files.
+Result<> format_cells(CellDatabase& database);
 
-// Checks and opens `database`, and reads its headers. Fails with kDataLoss only if two attempts find the
-// same damage, so a transient read error is kUnavailable.
-Result<VolumeHeaders> open_cells(CellDatabase& database, CellOpenMode mode, CellChecks checks);
+// Only damage that two attempts find counts, so a transient read error is kUnavailable. Leaves `database`
+// closed.
+Result<CellSurvey> survey_cells(CellDatabase& database, CellChecks checks);
 
-// Moves the damaged cell directory into `quarantine_directory`. Its replacement holds those of `volumes` that
-// can be read without error, and fit into the free space one at a time. The directory is unchanged if the
-// disk has space for a second copy of it. Otherwise the files of each volume are deleted once it is copied.
-// As in open_cells(), only damage that two attempts find counts.
-Result<> replace_damaged_cells(Disk& disk, const CellDatabaseOptions& options, std::set<VolumeId> volumes,
-                               const std::filesystem::path& quarantine_directory);
-
-// Finishes or undoes a replacement that a crash interrupted, unless replace_damaged_cells() must resume it.
-Result<> resolve_cell_replacement(Disk& disk);
+// Moves the files of the damaged volumes into `quarantine_directory`, which needs no free space, and opens
+// the others. After a crash, the next survey finds the same volumes damaged.
+Result<> open_cells(CellDatabase& database, CellSurvey survey,
+                    const std::filesystem::path& quarantine_directory);
 
 }  // namespace twinstore

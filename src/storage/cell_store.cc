@@ -1,9 +1,12 @@
 #include "storage/cell_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "common/check.h"
+#include "storage/generation_state.h"
 
 namespace twinstore {
 namespace {
@@ -15,28 +18,29 @@ constexpr size_t kMaxBacklogBytes = size_t{1} << 30;
 // The delay starts at this backlog, and grows by kBackpressureStep with each further multiple of it.
 constexpr size_t kBackpressureBytes = size_t{128} << 20;
 constexpr Duration kBackpressureStep = 150ms;
+constexpr Duration kStallPollInterval = 10ms;
 
-class CellSnapshot final : public StoreSnapshot {
+class SnapshotOwner final : public StoreSnapshot {
  public:
-  CellSnapshot(const std::shared_ptr<CellDatabase>& database, WorkQueue release_queue,
-               std::set<CellSpace> spaces)
+  SnapshotOwner(const std::shared_ptr<CellDatabase>& database, WorkQueue release_queue,
+                std::set<CellSpace> spaces, const CellSnapshot* handle)
       : database_(database),
         release_queue_(std::move(release_queue)),
         spaces_(std::move(spaces)),
-        handle_(database->create_snapshot(spaces_)) {}
-  CellSnapshot(const CellSnapshot&) = delete;
-  CellSnapshot& operator=(const CellSnapshot&) = delete;
+        handle_(handle) {}
+  SnapshotOwner(const SnapshotOwner&) = delete;
+  SnapshotOwner& operator=(const SnapshotOwner&) = delete;
 
   // Releasing takes RocksDB's mutex, so it does not run on the caller's thread.
-  ~CellSnapshot() override {
+  ~SnapshotOwner() override {
     if (database_.expired()) return;
     release_queue_.submit(WorkClass::kCounter, [weak_database = database_, handle = handle_] {
       if (const auto database = weak_database.lock()) database->release_snapshot(handle);
     });
   }
 
-  [[nodiscard]] const rocksdb::Snapshot* get_handle(const std::shared_ptr<CellDatabase>& database,
-                                                    CellSpace space) const {
+  [[nodiscard]] const CellSnapshot* get_handle(const std::shared_ptr<CellDatabase>& database,
+                                               CellSpace space) const {
     TWINSTORE_CHECK(database_.lock() == database);
     TWINSTORE_CHECK(spaces_.contains(space));
     return handle_;
@@ -46,13 +50,13 @@ class CellSnapshot final : public StoreSnapshot {
   std::weak_ptr<CellDatabase> database_;
   WorkQueue release_queue_;
   std::set<CellSpace> spaces_;
-  const rocksdb::Snapshot* handle_;
+  const CellSnapshot* handle_;
 };
 
 }  // namespace
 
 CellStore::CellStore(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool,
-                     std::shared_ptr<CellDatabase> database, const std::map<VolumeId, VolumeHeader>& headers)
+                     std::shared_ptr<CellDatabase> database, const VolumeHeaders& headers)
     : executor_(executor),
       database_(std::move(database)),
       write_queue_(pool, 1),
@@ -60,7 +64,7 @@ CellStore::CellStore(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>&
       counter_read_queue_(pool, kCounterReadConcurrency),
       background_read_queue_(pool, kBackgroundReadConcurrency) {
   for (const auto& [volume, header] : headers) {
-    applied_indexes_[volume] = {header.applied_index, header.applied_index, header.applied_index};
+    applied_indexes_[volume] = {header->applied_index, header->applied_index, header->applied_index};
   }
 }
 
@@ -107,6 +111,13 @@ CellStore::WriteGroup& CellStore::get_open_group() {
 }
 
 void CellStore::start_write() {
+  if (const bool is_stalled = get_compaction_debt() >= 1;
+      std::exchange(is_stalled_, is_stalled) != is_stalled) {
+    spdlog::info("write stall of {} {}",
+                 database_->get_values().get_directory().disk.get_directory().string(),
+                 is_stalled ? "began: compactions are behind" : "ended");
+  }
+  if (is_stalled_) return executor_.schedule(kStallPollInterval, [this] { start_write(); });
   is_writing_ = true;
   WriteGroup& group = groups_.front();
   // The loop keeps a reference, so that it frees the memory that it allocated.
@@ -117,7 +128,10 @@ void CellStore::start_write() {
        release_queue =
            group.snapshot ? std::optional(write_queue_) : std::nullopt]() -> Result<SnapshotHandle> {
         if (!mutations->empty()) TWINSTORE_TRY_IO(database->write(*mutations));
-        return release_queue ? std::make_shared<CellSnapshot>(database, *release_queue, spaces) : nullptr;
+        if (!release_queue) return nullptr;
+        return database->create_snapshot(spaces).map([&](const CellSnapshot* handle) -> SnapshotHandle {
+          return std::make_shared<SnapshotOwner>(database, *release_queue, spaces, handle);
+        });
       },
       [this, mutations](SnapshotHandle snapshot) {
         WriteGroup finished = std::move(groups_.front());
@@ -130,14 +144,22 @@ void CellStore::start_write() {
       });
 }
 
-void CellStore::flush(Task on_durable) {
+void CellStore::flush(const std::set<VolumeId>& volumes, Task on_durable) {
+  flush_volumes_.insert(volumes.begin(), volumes.end());
   flush_waiters_.push_back(std::move(on_durable));
   if (std::exchange(is_flushing_, true)) return;
   executor_.post([this] { start_flush(); });
 }
 
 void CellStore::start_flush() {
-  for (auto& [volume, indexes] : applied_indexes_) indexes.flushing = indexes.written;
+  for (auto& [volume, indexes] : applied_indexes_) {
+    if (flush_volumes_.contains(volume)) indexes.flushing = indexes.written;
+  }
+  const auto flush_volumes = [database = database_,
+                              volumes = std::exchange(flush_volumes_, {})]() -> Result<uint64_t> {
+    for (const VolumeId volume : volumes) TWINSTORE_TRY_IO(database->flush(volume));
+    return database->get_sequence();
+  };
   const auto on_flushed = [this, waiters = std::exchange(flush_waiters_, {})](uint64_t sequence) {
     durable_sequence_ = sequence;
     for (auto& [volume, indexes] : applied_indexes_) indexes.durable = indexes.flushing;
@@ -145,9 +167,8 @@ void CellStore::start_flush() {
     if (is_flushing_) start_flush();
     executor_.get_session().run_callbacks(waiters);
   };
-  get_open_group().callbacks.emplace_back([this, on_flushed] {
-    executor_.execute(
-        flush_queue_, WorkClass::kBatch, [database = database_] { return database->flush(); }, on_flushed);
+  get_open_group().callbacks.emplace_back([this, flush_volumes, on_flushed] {
+    executor_.execute(flush_queue_, WorkClass::kBatch, flush_volumes, on_flushed);
   });
 }
 
@@ -183,8 +204,8 @@ void CellStore::read_head(CellSpace space, std::string key, WorkClass work_class
 }
 
 void CellStore::scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done) {
-  const rocksdb::Snapshot* handle =
-      scan.snapshot ? dynamic_cast<const CellSnapshot&>(*scan.snapshot).get_handle(database_, scan.space)
+  const CellSnapshot* handle =
+      scan.snapshot ? dynamic_cast<const SnapshotOwner&>(*scan.snapshot).get_handle(database_, scan.space)
                     : nullptr;
   const VolumeId volume = scan.space.volume;
   std::function<void(CellPage)> on_page = [cancellation = scan.cancellation,
@@ -229,6 +250,7 @@ Duration CellStore::get_backpressure_delay() const {
 }
 
 Task CellStore::create_close_task() const {
+  database_->cancel_writes();
   return [database = database_,
           queues = std::vector{write_queue_, flush_queue_, counter_read_queue_, background_read_queue_}] {
     for (const WorkQueue& queue : queues) queue.wait_until_idle();

@@ -20,11 +20,11 @@ struct AppliedIndexes {
 class CellStore {
  public:
   CellStore(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool,
-            std::shared_ptr<CellDatabase> database, const std::map<VolumeId, VolumeHeader>& headers);
+            std::shared_ptr<CellDatabase> database, const VolumeHeaders& headers);
 
   void write(StoreBatch batch, Task on_visible);
   void remove_volume(VolumeId volume);
-  void flush(Task on_durable);
+  void flush(const std::set<VolumeId>& volumes, Task on_durable);
   void create_snapshot(CellSpace space, std::function<void(std::shared_ptr<const StoreSnapshot>)> done);
   void read(CellSpace space, std::string key, WorkClass work_class, std::function<void(CellValue)> done);
   void read_head(CellSpace space, std::string key, WorkClass work_class,
@@ -40,7 +40,7 @@ class CellStore {
   [[nodiscard]] CellDatabase& get_database() const { return *database_; }
   [[nodiscard]] std::vector<VolumeId> list_volumes() const;
   [[nodiscard]] AppliedIndexes get_applied_indexes(VolumeId volume) const;
-  // The RocksDB sequence number that belongs to the durable applied indexes.
+  // The catalog's sequence number that belongs to the durable applied indexes.
   [[nodiscard]] uint64_t get_durable_sequence() const { return durable_sequence_; }
   // The longer of the age of the oldest unapplied write and the wait of the oldest counter read.
   [[nodiscard]] Duration get_queue_delay() const;
@@ -53,7 +53,7 @@ class CellStore {
  private:
   using SnapshotHandle = std::shared_ptr<const StoreSnapshot>;
 
-  // Mutations that are applied by one RocksDB write, optionally followed by a snapshot.
+  // Mutations that one task applies, optionally followed by a snapshot.
   struct WriteGroup {
     Time start_time{};
     size_t byte_count = 0;
@@ -81,7 +81,9 @@ class CellStore {
   // The first group is running if `is_writing_`.
   std::deque<WriteGroup> groups_;
   bool is_writing_ = false;
+  bool is_stalled_ = false;
   size_t backlog_bytes_ = 0;
+  std::set<VolumeId> flush_volumes_;
   std::vector<Task> flush_waiters_;
   uint64_t durable_sequence_ = database_->get_sequence();
   bool is_flushing_ = false;

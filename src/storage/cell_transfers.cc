@@ -57,7 +57,7 @@ void CellTransfers::start_chunk(CellSpace space) {
         using enum CellIngester::Outcome;
         if (outcome == kFilesReady) return ingest_files();
         if (outcome == kFirstFilesReady)
-          return cells_.flush(ingestions_.at(space).lifetime.bind(ingest_files));
+          return cells_.flush({space.volume}, ingestions_.at(space).lifetime.bind(ingest_files));
         finish_chunk(space, {.is_valid = outcome == kBuffered});
       }));
 }

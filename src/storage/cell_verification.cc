@@ -5,18 +5,22 @@
 #include <boost/crc.hpp>
 #include <boost/endian/conversion.hpp>
 
+#include "storage/generation_set.h"
 #include "storage/segment_reader.h"
 
 namespace twinstore {
 namespace {
 
-// Puts the value files after RocksDB's, which has its own numbers.
+// A file's number on the disk is that of its generation's directory, a bit for outcome files, and its own
+// number. Value files have their own numbers, and come last.
+constexpr int kDirectoryNumberShift = 32;
+constexpr uint64_t kOutcomeNumberBase = uint64_t{1} << 31;
 constexpr uint64_t kValueNumberBase = uint64_t{1} << 62;
 
 // Checks the live values of one file, or of all. The bytes between them may be holes.
-Result<> verify_values(CellDatabase& database, CellSpace space, std::optional<ValueFileNumber> number) {
-  const ReadPins::Pin pin(database.get_read_pins());
-  Result<ValueIndexSummary> summary = database.read_value_index(space);
+Result<> verify_values(CellDatabase& database, CellSpace space, RowCursor& index,
+                       std::optional<ValueFileNumber> number) {
+  Result<ValueIndexSummary> summary = summarize_value_index(index);
   TWINSTORE_TRY_IO(summary);
   std::ranges::sort(summary->extents);
   ValueReader reader(database.get_values().get_directory(), space);
@@ -26,11 +30,33 @@ Result<> verify_values(CellDatabase& database, CellSpace space, std::optional<Va
   return {};
 }
 
+std::vector<CellFile> list_generation_files(const Generation& generation) {
+  const std::shared_ptr<const GenerationView> view = generation.get_view();
+  std::vector<CellFile> files =
+      view->tables != nullptr ? view->tables->list_tables() : std::vector<CellFile>();
+  for (const auto& file : *view->outcome_files) {
+    const OutcomeFileInfo& info = file->get_info();
+    files.push_back(
+        {kOutcomeNumberBase + info.number, file->get_path(), info.size, info.checksum, std::nullopt});
+  }
+  for (CellFile& file : files) file.number += generation.get_id().directory_number << kDirectoryNumberShift;
+  return files;
+}
+
+Result<> convert_missing_file(Result<> result) {
+  if (!result && result.error().code == ErrorCode::kNotFound) result.error().code = ErrorCode::kDataLoss;
+  return result;
+}
+
 Result<> verify_table(CellDatabase& database, const CellFile& file) {
-  Result<> result = verify_file_checksum(database.get_values().get_directory().disk, file);
+  Result<> result = verify_file_checksum(database.get_context().disk, file);
   if (result || result.error().code != ErrorCode::kNotFound) return result;
-  if (!std::ranges::binary_search(database.list_tables(), file.number, {}, &CellFile::number)) return {};
-  return make_error(ErrorCode::kDataLoss, "{}", result.error().message);
+  for (const std::shared_ptr<Generation>& generation : database.get_generations().list_generations()) {
+    if (generation->get_id().directory_number == file.number >> kDirectoryNumberShift &&
+        std::ranges::count(list_generation_files(*generation), file.path, &CellFile::path) != 0)
+      return convert_missing_file(result);
+  }
+  return {};
 }
 
 // RocksDB's log format: blocks of records, each with a masked CRC-32C, a length, a type and a payload.
@@ -52,13 +78,12 @@ bool has_intact_records(std::string_view log) {
   return true;
 }
 
-Result<> verify_manifest_files(CellDatabase& database, const CellFile& manifest) {
-  Disk& disk = database.get_values().get_directory().disk;
-  const Result<std::string> current = read_whole_file(disk, database.get_directory() + "/CURRENT");
+Result<> verify_manifest_files(Disk& disk, const std::string& directory, const CellFile& manifest) {
+  const Result<std::string> current = read_whole_file(disk, directory + "/CURRENT");
   TWINSTORE_TRY_IO(current);
-  const std::string path = database.get_directory() + '/' + current->substr(0, current->size() - 1);
+  const std::string path = directory + '/' + current->substr(0, current->size() - 1);
   if (!current->starts_with("MANIFEST-") || !current->ends_with('\n'))
-    return make_error(ErrorCode::kDataLoss, "{}/CURRENT names no MANIFEST", database.get_directory());
+    return make_error(ErrorCode::kDataLoss, "{}/CURRENT names no MANIFEST", directory);
   const Result<std::string> log = read_whole_file(disk, path);
   TWINSTORE_TRY_IO(log);
   // CURRENT names a new MANIFEST shortly before the database does.
@@ -68,21 +93,35 @@ Result<> verify_manifest_files(CellDatabase& database, const CellFile& manifest)
   return make_error(ErrorCode::kDataLoss, "{} is truncated or fails its checksum", path);
 }
 
+Result<> verify_table_manifest(Disk& disk, TableSet& tables) {
+  const Result<CellFile> manifest = tables.find_manifest();
+  TWINSTORE_TRY_IO(manifest);
+  const Result<> result = verify_manifest_files(disk, tables.get_directory(), *manifest);
+  const bool is_replaced = !result && result.error().code == ErrorCode::kNotFound &&
+                           tables.find_manifest().value_or(*manifest).path != manifest->path;
+  return is_replaced ? Result<>() : convert_missing_file(result);
+}
+
 }  // namespace
 
 Result<> verify_cell_manifest(CellDatabase& database) {
-  const Result<CellFile> manifest = database.find_manifest();
-  TWINSTORE_TRY_IO(manifest);
-  Result<> result = verify_manifest_files(database, *manifest);
-  if (!result && result.error().code == ErrorCode::kNotFound) {
-    if (database.find_manifest().value_or(*manifest).path != manifest->path) return {};
-    result.error().code = ErrorCode::kDataLoss;
+  CellContext& context = database.get_context();
+  // A damaged copy needs no verification of other files: the next open rewrites it.
+  TWINSTORE_TRY_IO(verify_cell_catalog(context.disk, context.directory));
+  for (const std::shared_ptr<Generation>& generation : database.get_generations().list_generations()) {
+    if (!generation->is_stored()) continue;
+    TWINSTORE_TRY_IO(
+        database.check_result(read_generation_state(context.disk, generation->get_state_path())));
+    if (TableSet* tables = generation->get_view()->tables)
+      TWINSTORE_TRY_IO(database.check_result(verify_table_manifest(context.disk, *tables)));
   }
-  return database.check_result(result);
+  return {};
 }
 
 std::vector<CellFile> list_cell_files(CellDatabase& database) {
-  std::vector<CellFile> files = database.list_tables();
+  std::vector<CellFile> files;
+  for (const std::shared_ptr<Generation>& generation : database.get_generations().list_generations())
+    std::ranges::move(list_generation_files(*generation), std::back_inserter(files));
   for (const auto& [space, sizes] : database.get_values().list_files()) {
     for (const auto& [number, size] : sizes) {
       files.push_back({.number = kValueNumberBase + number,
@@ -96,20 +135,39 @@ std::vector<CellFile> list_cell_files(CellDatabase& database) {
 }
 
 Result<> verify_cell_file(CellDatabase& database, const CellFile& file) {
+  if (!file.value_space) return database.check_result(verify_table(database, file));
+  const ReadPins::Pin pin(database.get_read_pins(), *file.value_space);
+  const std::unique_ptr<RowCursor> index =
+      database.create_cursor(*file.value_space, get_tag_range(kValueIndexTag));
   return database.check_result(
-      file.value_space ? verify_values(database, *file.value_space, file.number - kValueNumberBase)
-                       : verify_table(database, file));
+      verify_values(database, *file.value_space, *index, file.number - kValueNumberBase));
 }
 
-Result<> verify_all_cells(CellDatabase& database) {
+Result<> verify_generation(CellDatabase& database, Generation& generation) {
   // A block that was damaged in memory, before it was written, has a matching file checksum. Blocks are
   // verified first, because their errors have an offset, which tells repeated damage from two transient
   // faults.
-  TWINSTORE_TRY_IO(database.verify_blocks());
-  for (const CellFile& file : database.list_tables()) TWINSTORE_TRY_IO(verify_table(database, file));
-  for (const auto& [space, sizes] : database.get_values().list_files())
-    TWINSTORE_TRY_IO(verify_values(database, space, std::nullopt));
-  return {};
+  const std::shared_ptr<const GenerationView> view = generation.get_view();
+  if (view->tables != nullptr) TWINSTORE_TRY_IO(view->tables->verify_blocks());
+  const auto read_rows = [](const std::unique_ptr<RowCursor>& cursor) {
+    while (cursor->is_valid()) cursor->advance();
+    return cursor->get_status();
+  };
+  if (view->base) TWINSTORE_TRY_IO(read_rows(view->base->create_cursor(get_data_range())));
+  for (const auto& file : *view->outcome_files)
+    TWINSTORE_TRY_IO(read_rows(file->create_cursor(get_data_range())));
+  for (const CellFile& file : list_generation_files(generation))
+    TWINSTORE_TRY_IO(convert_missing_file(verify_file_checksum(database.get_context().disk, file)));
+  return verify_values(database, generation.get_id().space,
+                       *generation.create_cursor(get_tag_range(kValueIndexTag)), std::nullopt);
+}
+
+Result<ValueIndexSummary> summarize_value_index(RowCursor& cursor) {
+  ValueIndexSummary summary;
+  for (; cursor.is_valid(); cursor.advance())
+    summary.add_entry(cursor.get_cell_key(), decode_extent(cursor.get_value()));
+  TWINSTORE_TRY_IO(cursor.get_status());
+  return summary;
 }
 
 }  // namespace twinstore

@@ -1,18 +1,24 @@
 #pragma once
 
 #include "storage/cell_database.h"
+#include "storage/cell_file.h"
 
-// Checks the files of an open CellDatabase against their checksums. These functions block.
+// Checks the files of a CellDatabase against their checksums. These functions block.
 
 namespace twinstore {
 
-// The table, blob and value files in use, by ascending number.
+// The tables, outcome files and value files in use, by ascending number.
 std::vector<CellFile> list_cell_files(CellDatabase& database);
 // Reads `file` from the device. Succeeds without reading if it was deleted since it was listed.
 Result<> verify_cell_file(CellDatabase& database, const CellFile& file);
-// Reads everything. Fails with kDataLoss if a file is missing or damaged, and changes nothing.
-Result<> verify_all_cells(CellDatabase& database);
-// Reads RocksDB's CURRENT and MANIFEST from the device, which RocksDB does only when it opens.
+// Reads all files of `generation`, which is not being changed. Fails with kDataLoss if one is missing or
+// damaged.
+Result<> verify_generation(CellDatabase& database, Generation& generation);
+// Reads from the device the files that are otherwise read only when the disk is opened: the catalog, and each
+// generation's state, CURRENT and MANIFEST.
 Result<> verify_cell_manifest(CellDatabase& database);
+
+// `cursor` is at the start of a value index.
+Result<ValueIndexSummary> summarize_value_index(RowCursor& cursor);
 
 }  // namespace twinstore

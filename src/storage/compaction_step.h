@@ -1,31 +1,61 @@
 #pragma once
 
-#include <rocksdb/metadata.h>
-
+#include <array>
+#include <cstdint>
 #include <optional>
+#include <string>
+#include <vector>
 
-// RocksDB compacts all of level 0 at once, and nothing else while that is its most urgent task. On a full
-// disk that may never fit, although smaller steps do.
+// Chooses a generation's next compaction. RocksDB's own choice knows neither the disk's other generations nor
+// its free space, and frees deleted rows only after further writes.
 
 namespace twinstore {
 
-struct CompactionStep {
-  // Empty if nothing fits.
-  std::vector<std::string> table_names;
-  int output_level = 0;
-  uint64_t max_table_bytes = UINT64_MAX;
+struct TableInfo {
+  uint64_t number = 0;
+  uint64_t size = 0;
+  std::string checksum;
+  std::string first_key;
+  std::string last_key;
+  // 0 once the last level has dropped the older versions of all its rows.
+  uint64_t max_sequence = 0;
+  // Both are 0 until they are known.
+  uint64_t row_count = 0;
+  uint64_t deletion_count = 0;
 };
 
-// Empty if level 0 has few tables, and their compaction reads at most `limit_bytes`. `flush_bytes` is the
-// usual size of such a table.
-std::optional<CompactionStep> select_level0_step(const rocksdb::ColumnFamilyMetaData& metadata,
-                                                 int base_level, uint64_t limit_bytes, uint64_t flush_bytes);
+inline constexpr int kLevelCount = 7;
+// Flushes land above the base level, each as a sorted run. This many are merged into it.
+inline constexpr size_t kMergedRunCount = 4;
+// Level 0 is ordered from the newest table to the oldest, and the others by key.
+using TableLevels = std::array<std::vector<TableInfo>, kLevelCount>;
 
-// Splits a table that overlaps so much of the next level that its compaction may not fit, as one of deletions
-// can.
-CompactionStep select_split_step(const rocksdb::ColumnFamilyMetaData& metadata, uint64_t limit_bytes);
+struct CompactionLimits {
+  // The usual size of a flushed table.
+  uint64_t flush_bytes = 0;
+  // The size of the output tables.
+  uint64_t table_bytes = 0;
+  // The most that a compaction may write.
+  uint64_t room_bytes = 0;
+  // A compaction keeps what the snapshots from this sequence number on can read.
+  uint64_t oldest_snapshot = UINT64_MAX;
+  // See SpaceBudget::is_low().
+  bool is_space_low = false;
+};
 
-// The bytes of the tables that are being compacted.
-uint64_t measure_running_compactions(const rocksdb::ColumnFamilyMetaData& metadata);
+struct CompactionStep {
+  // RocksDB adds the tables that these overlap, down to the output level.
+  std::vector<uint64_t> table_numbers;
+  int output_level = 0;
+  // Ascending. Each starts an output table, so that none overlaps too much of the levels below.
+  std::vector<std::string> cut_keys;
+  // At least 1. The step with the highest value on the disk runs first.
+  double urgency = 1;
+};
+
+// Empty if none is needed, or none fits.
+std::optional<CompactionStep> select_compaction(const TableLevels& levels, const CompactionLimits& limits);
+
+uint64_t sum_table_bytes(const TableLevels& levels);
 
 }  // namespace twinstore

@@ -51,6 +51,7 @@ class DirectoryOpenerImpl final : public DirectoryOpener {
         .block_cache = block_cache_,
         .write_buffer_bytes = options_.write_buffer_bytes / slots_.size(),
         .open_table_count = options_.open_table_count,
+        .capacity_bytes = options_.capacity_bytes,
         .on_background_error = [session](const Error& error) { session->fail(error.message); }};
     slot->second.queue.submit(WorkClass::kCounter,
                               [result, claim = std::move(claim), cell_options, channel = channel_,
@@ -110,7 +111,6 @@ class DirectoryOpenerImpl final : public DirectoryOpener {
                                          .bulk_pool = bulk_pool_,
                                          .disk = slot.disk,
                                          .session = request.session,
-                                         .capacity_bytes = options_.capacity_bytes,
                                          .log_retention_bytes = options_.log_retention_bytes,
                                          .scrub_interval = options_.scrub_interval,
                                          .reclaim_interval = options_.reclaim_interval,

@@ -33,7 +33,7 @@ struct StorageOptions {
   Duration reclaim_interval = 2s;
 };
 
-// Opens the disks of one node, each a directory with a log and a RocksDB instance.
+// Opens the disks of one node, each a directory with a log and the files of its volumes.
 //
 // Destroy it after the stores that it opened, and before `runtime`. The destructor waits a few seconds
 // for the disks to close; a hung disk is abandoned.

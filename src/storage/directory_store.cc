@@ -7,6 +7,7 @@
 #include "storage/cell_transfers.h"
 #include "storage/disk_load_meter.h"
 #include "storage/disk_log.h"
+#include "storage/generation_state.h"
 #include "storage/space_reserve.h"
 
 namespace twinstore {
@@ -25,18 +26,17 @@ class DirectoryStore final : public DiskStore {
       : options_(std::move(options)),
         directory_lock_(std::move(recovered.directory_lock)),
         executor_(runtime, options_.session),
-        cells_(executor_, options_.pool, recovered.database, recovered.headers),
+        cells_(executor_, options_.pool, recovered.database, recovered.database->get_headers()),
         log_(executor_, options_.pool, *options_.disk, cells_, std::move(recovered.catalog),
              std::move(recovered.writer)),
         verifier_(executor_, options_.pool, *options_.disk, log_.get_catalog(), recovered.database,
                   options_.scrub_interval, recovered.verification),
-        space_(executor_, options_.pool, *options_.disk),
+        space_(executor_, options_.pool, *options_.disk, recovered.database),
         load_meter_(executor_, options_.pool, *options_.disk),
         maintenance_(executor_, options_.pool, cells_, recovered.database, options_.reclaim_interval,
                      [this] { return get_space(); }),
         transfers_(executor_, options_.pool, options_.bulk_pool, cells_, recovered.database),
         quarantined_bytes_(recovered.quarantined_bytes) {
-    if (options_.capacity_bytes == 0) options_.capacity_bytes = recovered.file_system_bytes;
     run_maintenance();
   }
 
@@ -95,8 +95,8 @@ class DirectoryStore final : public DiskStore {
   void set_expiry_timestamp(Timestamp timestamp) override {
     cells_.get_database().set_expiry_timestamp(timestamp);
   }
-  void flush(Task on_durable) override {
-    if (is_running()) cells_.flush(std::move(on_durable));
+  void flush(VolumeId volume, Task on_durable) override {
+    if (is_running()) cells_.flush({volume}, std::move(on_durable));
   }
   void create_snapshot(CellSpace space,
                        std::function<void(std::shared_ptr<const StoreSnapshot>)> done) override {
@@ -141,9 +141,7 @@ class DirectoryStore final : public DiskStore {
   [[nodiscard]] bool is_running() const { return !options_.session->is_stopped(); }
 
   [[nodiscard]] uint64_t get_capacity_bytes() const {
-    const uint64_t injected = options_.disk->get_faults().capacity_bytes;
-    return std::min(
-        {injected == 0 ? UINT64_MAX : injected, options_.capacity_bytes, space_.get_usable_bytes()});
+    return cells_.get_database().get_budget().get_capacity_bytes();
   }
 
   [[nodiscard]] DiskSpace get_space() const {
@@ -181,7 +179,7 @@ class DirectoryStore final : public DiskStore {
 OpenedDisk create_directory_store(Runtime& runtime, DirectoryStoreOptions options, RecoveredDisk recovered) {
   std::map<VolumeId, StoredVolume> volumes;
   for (const auto& [id, volume] : recovered.catalog.volumes) volumes[id].metadata = volume.metadata;
-  for (const auto& [id, header] : recovered.headers) volumes[id].header = header.header;
+  for (const auto& [id, header] : recovered.database->get_headers()) volumes[id].header = header->header;
   OpenedDisk opened{.uuid = recovered.catalog.uuid,
                     .recorded_uuids = recovered.recorded_uuids,
                     .incarnations = recovered.incarnations};

@@ -12,7 +12,6 @@ struct DirectoryStoreOptions {
   std::shared_ptr<Disk> disk;
   std::shared_ptr<DiskSession> session;
   // As in StorageOptions.
-  uint64_t capacity_bytes = 0;
   uint64_t log_retention_bytes = 0;
   Duration scrub_interval{};
   Duration reclaim_interval{};

@@ -3,6 +3,7 @@
 #include "storage/cell_recovery.h"
 #include "storage/disk_layout.h"
 #include "storage/disk_recovery.h"
+#include "storage/generation_state.h"
 #include "storage/log_recovery.h"
 
 namespace twinstore {
@@ -15,12 +16,11 @@ Result<> inspect_cells(Disk& disk, uint64_t min_sequence, DiskInspection& inspec
                         {.pool = std::make_shared<ThreadPool>(),
                          .block_cache = create_block_cache(kCacheBytes),
                          .on_background_error = [](const Error&) {}});
-  TWINSTORE_TRY_IO(database.open(CellOpenMode::kReadOnly));
-  const Result<VolumeHeaders> headers = database.read_headers();
-  for (const auto& [id, header] : headers.value_or(VolumeHeaders()))
-    inspection.volumes[id].header = header.header;
-  TWINSTORE_TRY_IO(check_cells(database, {.min_sequence = min_sequence, .verify_checksums = true}));
-  TWINSTORE_TRY_IO(headers);
+  const Result<CellSurvey> survey =
+      survey_cells(database, {.min_sequence = min_sequence, .verify_checksums = true});
+  TWINSTORE_TRY_IO(survey);
+  for (const auto& [id, header] : survey->headers) inspection.volumes[id].header = header->header;
+  std::ranges::copy(survey->damage, std::back_inserter(inspection.damage));
   return {};
 }
 
@@ -50,10 +50,7 @@ Result<DiskInspection> inspect_disk(const std::filesystem::path& directory) {
   for (const auto& [id, volume] : log->catalog.volumes)
     inspection.volumes[id].runs = log->catalog.get_runs(id);
   inspection.volumes.erase(kOutlineVolumeId);
-  if (const Result<> cells = inspect_cells(disk, log->catalog.cell_sequence, inspection); !cells) {
-    if (cells.error().code != ErrorCode::kDataLoss) return tl::unexpected(cells.error());
-    inspection.damage.push_back(cells.error().message);
-  }
+  TWINSTORE_TRY_IO(inspect_cells(disk, log->catalog.cell_sequence, inspection));
   return inspection;
 }
 

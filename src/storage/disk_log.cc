@@ -298,6 +298,7 @@ std::set<SegmentId> DiskLog::select_trimmed_segments() {
   const SegmentId last_candidate = segments.empty() ? 0 : *segments.rbegin();
   std::set<SegmentId> unflushed;
   overdue_indexes_.clear();
+  unflushed_volumes_.clear();
   for (auto& [segment, pinned] : pinned_segments_) pinned.unapplied_run_count = 0;
   const PinnedSegment newly_pinned{.start_time = executor_.get_runtime().now()};
   for (const auto& [id, volume] : catalog_.volumes) {
@@ -310,6 +311,7 @@ std::set<SegmentId> DiskLog::select_trimmed_segments() {
         ++pinned_segments_.try_emplace(segment, newly_pinned).first->second.unapplied_run_count;
       } else if (run.last > applied.durable) {
         unflushed.insert(segment);
+        unflushed_volumes_.insert(id);
       }
     }
   }
@@ -322,7 +324,7 @@ std::set<SegmentId> DiskLog::select_trimmed_segments() {
 
 void DiskLog::flush_cells() {
   if (std::exchange(is_awaiting_flush_, true)) return;
-  cells_.flush([this] {
+  cells_.flush(unflushed_volumes_, [this] {
     is_awaiting_flush_ = false;
     write_checkpoint();
   });

@@ -99,6 +99,7 @@ class DiskLog {
   // As of the last select_trimmed_segments().
   std::map<SegmentId, PinnedSegment> pinned_segments_;
   std::map<VolumeId, LogIndex> overdue_indexes_;
+  std::set<VolumeId> unflushed_volumes_;
   // Sealed segments whose entries should be grouped by volume, with the earliest time for that.
   std::map<SegmentId, Time> fragmented_segments_;
   std::set<SegmentId> compacting_segments_;

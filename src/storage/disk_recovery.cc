@@ -11,6 +11,7 @@
 #include "storage/identity_files.h"
 #include "storage/log_recovery.h"
 #include "storage/space_reserve.h"
+#include "upgrade/storage/cell_replacement.h"
 
 namespace twinstore {
 namespace {
@@ -26,18 +27,7 @@ Result<> quarantine_segments(Disk& disk, const RecoveredLog& log) {
   return disk.sync_directory(directory);
 }
 
-// Creating a database deletes the table files that its directory holds, so that is done only if it has none.
-Result<CellOpenMode> select_open_mode(Disk& disk, const RecoveredLog& log) {
-  if (!log.catalog.uuid.empty()) return CellOpenMode::kExisting;
-  const auto names = disk.list_directory(get_cell_directory(disk));
-  if (!names && names.error().code == ErrorCode::kNotFound) return CellOpenMode::kCreate;
-  TWINSTORE_TRY_IO(names);
-  const bool has_tables =
-      std::ranges::any_of(*names, [](const std::string& name) { return name.ends_with(".sst"); });
-  return has_tables ? CellOpenMode::kExisting : CellOpenMode::kCreate;
-}
-
-// Deleting a file or replacing the cells would hide the damage from the next recovery, so the manifest
+// Deleting a file or quarantining cells would hide the damage from the next recovery, so the manifest
 // with the new UUID is written first.
 Result<> write_manifest(Disk& disk, RecoveredLog& log, const std::string& new_uuid) {
   for (const SegmentId segment : log.replayed_segments) {
@@ -93,8 +83,7 @@ Result<RecoveredDisk> recover_disk(Disk& disk, const DiskClaim& claim, const Cel
   TWINSTORE_TRY_IO(directory_lock);
   Result<DiskIdentity> identity = read_disk_identity(disk);
   TWINSTORE_TRY_IO(identity.and_then(claim.check_identity));
-  const auto file_system_bytes = disk.measure_usage();
-  TWINSTORE_TRY_IO(file_system_bytes);
+  TWINSTORE_TRY_IO(disk.measure_usage());
   auto log = recover_log(disk, LogVerification::kSuspectSegments);
   TWINSTORE_TRY_IO(log);
 
@@ -120,27 +109,16 @@ Result<RecoveredDisk> recover_disk(Disk& disk, const DiskClaim& claim, const Cel
   if (verifies_all_files) log = recover_log(disk, LogVerification::kAllSegments);
   TWINSTORE_TRY_IO(log);
   const auto database = std::make_shared<CellDatabase>(disk, get_cell_directory(disk), options);
-  auto headers = select_open_mode(disk, *log).and_then([&](CellOpenMode mode) {
-    return open_cells(*database, mode,
-                      {.min_sequence = log->catalog.cell_sequence, .verify_checksums = verifies_all_files});
-  });
-  if (!headers) {
-    if (headers.error().code != ErrorCode::kDataLoss) return tl::unexpected(headers.error());
-    log->damage.push_back(headers.error().message);
-    database->close();
-  }
+  if (log->catalog.uuid.empty()) TWINSTORE_TRY_IO(format_cells(*database));
+  auto cells = survey_cells(
+      *database, {.min_sequence = log->catalog.cell_sequence, .verify_checksums = verifies_all_files});
+  TWINSTORE_TRY_IO(cells);
+  std::ranges::copy(cells->damage, std::back_inserter(log->damage));
 
+  // From here on earlier releases refuse the disk, so the cells may change their format.
   TWINSTORE_TRY_IO(write_manifest(disk, *log, new_uuid));
-  if (!headers) {
-    std::set<VolumeId> volumes;
-    for (const auto& [id, volume] : log->catalog.volumes) volumes.insert(id);
-    TWINSTORE_TRY_IO(replace_damaged_cells(disk, options, std::move(volumes),
-                                           get_quarantine_directory(disk) / log->catalog.uuid));
-    headers = open_cells(*database, CellOpenMode::kExisting, {});
-    TWINSTORE_TRY_IO(headers);
-    log->catalog.cell_sequence = database->get_sequence();
-    TWINSTORE_TRY_IO(disk.replace_file(get_manifest_path(disk), encode_manifest(log->catalog)));
-  }
+  TWINSTORE_TRY_IO(
+      open_cells(*database, std::move(*cells), get_quarantine_directory(disk) / log->catalog.uuid));
   if (*is_suspect) log->obsolete_paths.push_back(suspect_path);
   for (const std::string& path : log->obsolete_paths) TWINSTORE_TRY_IO(disk.remove_file(path));
   auto writer = open_writer(disk, *log);
@@ -158,9 +136,7 @@ Result<RecoveredDisk> recover_disk(Disk& disk, const DiskClaim& claim, const Cel
                        .catalog = std::move(log->catalog),
                        .writer = std::move(*writer),
                        .database = database,
-                       .headers = std::move(*headers),
                        .verification = *verification,
-                       .file_system_bytes = *file_system_bytes,
                        .quarantined_bytes = *quarantined_bytes};
 }
 

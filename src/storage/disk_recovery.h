@@ -16,9 +16,7 @@ struct RecoveredDisk {
   LogCatalog catalog;
   std::shared_ptr<SegmentWriter> writer;
   std::shared_ptr<CellDatabase> database;
-  std::map<VolumeId, VolumeHeader> headers;
   VerificationProgress verification;
-  uint64_t file_system_bytes = 0;
   uint64_t quarantined_bytes = 0;
 };
 

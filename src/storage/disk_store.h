@@ -72,7 +72,7 @@ struct StoreBatch {
   LogIndex applied_index = 0;
 };
 
-// A point-in-time view of all cells of the disk. It may outlive its DiskStore.
+// A point-in-time view of cells. It may outlive its DiskStore.
 class StoreSnapshot {
  public:
   virtual ~StoreSnapshot() = default;
@@ -218,13 +218,13 @@ class DiskStore {
   virtual void read_log(VolumeId volume, LogRun run, size_t max_bytes, WorkClass work_class,
                         std::function<void(std::vector<LogEntry>)> done) = 0;
 
-  // Batches are applied in call order, and a crash keeps a prefix of them. `on_visible` runs when reads
-  // see the batch; it is durable only after a later flush().
+  // Batches are applied in call order, and a crash keeps a prefix of each volume's. `on_visible` runs when
+  // reads see the batch; it is durable only after a later flush().
   virtual void write(StoreBatch batch, Task on_visible) = 0;
   // See kExpiringKeyPrefix. It is 0 when the disk is opened.
   virtual void set_expiry_timestamp(Timestamp timestamp) = 0;
-  // Makes all earlier writes durable.
-  virtual void flush(Task on_durable) = 0;
+  // Makes the earlier writes of `volume` durable.
+  virtual void flush(VolumeId volume, Task on_durable) = 0;
   // Captures `space` after all earlier writes and before all later ones. No other space may be scanned
   // through the snapshot.
   virtual void create_snapshot(CellSpace space,
@@ -246,12 +246,13 @@ class DiskStore {
   virtual void export_cells(CellExport request, WorkClass work_class,
                             std::function<void(ExportedCells)> done) = 0;
   // Stores an exported chunk in `space`, which write() must not change meanwhile. The callbacks of one space
-  // run in call order. Every few MiB the chunks become durable together. All writes before the first of them
-  // are durable first, so no crash leaves cells that no header names.
+  // run in call order. Every few MiB the chunks become durable together. The volume's writes before the first
+  // of them are durable first, so no crash leaves cells that no header names.
   //
   // A chunk that does not continue the previous one must start at "" or at an earlier `durable_key`, and
-  // replaces every cell from there on. A damaged chunk is invalid, with all that wait behind it. So are those
-  // that wait when `space` is deleted. An empty `chunk` makes the earlier ones durable now.
+  // replaces every cell from there on. A chunk that is damaged or does not fit is invalid, with all that wait
+  // behind it. So are those that wait when `space` is deleted. An empty `chunk` makes the earlier ones
+  // durable now.
   virtual void ingest_cells(CellSpace space, std::string chunk, WorkClass work_class,
                             std::function<void(IngestResult)> done) = 0;
 

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "storage/cell_database.h"
+#include "storage/cell_file.h"
 #include "storage/disk_session.h"
 #include "storage/log_catalog.h"
 

@@ -8,9 +8,9 @@
 
 namespace twinstore {
 
-// Tells that an expiring cell is absent, as nearly every one is that a commit asks for. RocksDB would search
-// each memtable and level. Only generations that serve such reads get a filter, of 2 to 4 bytes a key.
-// Thread-safe.
+// Tells that an expiring cell is absent, as nearly every one is that a commit asks for. A lookup would ask
+// the filter of each run and outcome file. Only generations that serve such reads get a filter, of 2 to 4
+// bytes a key. Thread-safe.
 class ExpiringKeyFilters {
  public:
   // False if the generation certainly lacks the expiring cell `key`.

@@ -24,7 +24,7 @@ struct LogCatalog {
   std::string uuid;
   // Of the last frame.
   uint64_t sequence = 0;
-  // The cells are durable through this RocksDB sequence number, and the log may be trimmed accordingly.
+  // See CellCatalog::sequence. The cells have at least this one, and the log may be trimmed accordingly.
   uint64_t cell_sequence = 0;
   // The end offset of each segment's last frame. The last segment is the one being written.
   std::map<SegmentId, uint64_t> segment_ends;

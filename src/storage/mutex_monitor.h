@@ -8,7 +8,7 @@
 namespace twinstore {
 
 // Tells when RocksDB's mutex may be held by a thread of low priority, or across disk I/O. A read takes that
-// mutex after every flush and compaction, so the event loop would wait for the holder. A flush or compaction
+// mutex after every ingestion and compaction, so the event loop would wait for the holder. A compaction
 // takes it only before and after it writes its tables. Thread-safe.
 class MutexMonitor final : public rocksdb::EventListener {
  public:
@@ -34,12 +34,6 @@ class MutexMonitor final : public rocksdb::EventListener {
 
   void OnSubcompactionBegin(const rocksdb::SubcompactionJobInfo&) override { set_role(Role::kOutside); }
   void OnSubcompactionCompleted(const rocksdb::SubcompactionJobInfo&) override { set_role(Role::kHolder); }
-  void OnTableFileCreationStarted(const rocksdb::TableFileCreationBriefInfo& table) override {
-    if (table.reason == rocksdb::TableFileCreationReason::kFlush) set_role(Role::kOutside);
-  }
-  void OnTableFileCreated(const rocksdb::TableFileCreationInfo& table) override {
-    if (table.reason == rocksdb::TableFileCreationReason::kFlush) set_role(Role::kHolder);
-  }
 
  private:
   // kNone outside run_as_holder().

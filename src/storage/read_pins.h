@@ -1,9 +1,7 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <mutex>
-#include <optional>
 #include <set>
 #include <utility>
 
@@ -16,13 +14,12 @@ class ReadPins {
  public:
   using Ticket = uint64_t;
 
-  // A pin without a space protects all spaces.
-  using Entries = std::set<std::pair<std::optional<CellSpace>, Ticket>>;
+  using Entries = std::set<std::pair<CellSpace, Ticket>>;
 
-  // Create it before the read begins. With `space`, the read must not open the value files of another.
+  // Create it before the read begins. The read must not open the value files of another space.
   class Pin {
    public:
-    explicit Pin(ReadPins& pins, std::optional<CellSpace> space = std::nullopt) : pins_(pins) {
+    Pin(ReadPins& pins, CellSpace space) : pins_(pins) {
       const std::lock_guard lock(pins_.mutex_);
       position_ = pins_.entries_.emplace(space, pins_.next_ticket_++).first;
     }
@@ -42,22 +39,13 @@ class ReadPins {
     const std::lock_guard lock(mutex_);
     return next_ticket_;
   }
-  [[nodiscard]] bool has_pin_before(Ticket ticket) const {
-    const std::lock_guard lock(mutex_);
-    return std::ranges::any_of(entries_, [&](const auto& entry) { return entry.second < ticket; });
-  }
-  // Ignores the pins of other spaces.
   [[nodiscard]] bool has_pin_before(Ticket ticket, CellSpace space) const {
     const std::lock_guard lock(mutex_);
-    return has_entry_before(ticket, std::nullopt) || has_entry_before(ticket, space);
-  }
-
- private:
-  [[nodiscard]] bool has_entry_before(Ticket ticket, std::optional<CellSpace> space) const {
     const auto oldest = entries_.lower_bound({space, 0});
     return oldest != entries_.end() && oldest->first == space && oldest->second < ticket;
   }
 
+ private:
   mutable std::mutex mutex_;
   Entries entries_;
   Ticket next_ticket_ = 0;

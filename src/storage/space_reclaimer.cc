@@ -3,14 +3,13 @@
 #include <algorithm>
 
 #include "disk/aligned_buffer.h"
+#include "storage/generation_set.h"
 
 namespace twinstore {
 namespace {
 
 // Less garbage than this share of the disk's data is not worth a flush.
 constexpr uint64_t kUsedBytesPerGarbageByte = 500;
-// A compaction may rewrite this many bytes to free one.
-constexpr uint64_t kMaxRewriteRatio = 7;
 
 // The whole blocks below `file_size` that no extent touches. `extents` are in ascending order.
 std::vector<ByteRange> find_holes(std::span<const ValueExtent> extents, uint64_t file_size) {
@@ -28,67 +27,46 @@ std::vector<ByteRange> find_holes(std::span<const ValueExtent> extents, uint64_t
   return holes;
 }
 
-// Expiring cells are deleted only with their whole generation or volume.
-EncodedKeyRange get_deleted_range(const std::string& prefix, uint64_t deletion_count) {
-  return deletion_count >= kRangeDeletionCount ? get_prefix_range(prefix)
-                                               : get_record_range(decode_space(prefix));
+// The bytes in the generation's tables that its unflushed deletions may hide.
+uint64_t estimate_deleted_bytes(const GenerationView& view) {
+  uint64_t deletion_count = 0;
+  for (const auto& run : view.runs) deletion_count += run->get_deletion_count();
+  if (deletion_count == 0 || view.tables == nullptr) return 0;
+  const std::shared_ptr<const TableLevels> levels = view.tables->get_levels();
+  uint64_t row_count = 1;
+  for (const std::vector<TableInfo>& level : *levels) {
+    for (const TableInfo& table : level) row_count += table.row_count - table.deletion_count;
+  }
+  return sum_table_bytes(*levels) / row_count * std::min(deletion_count, row_count);
 }
 
 }  // namespace
 
-uint64_t SpaceReclaimer::Garbage::sum_value_bytes() const {
-  uint64_t bytes = 0;
-  for (const auto& [space, files] : values) {
-    for (const FileGarbage& file : files) bytes += file.garbage_bytes;
-  }
-  return bytes;
-}
-
-uint64_t SpaceReclaimer::Garbage::sum_table_bytes() const {
-  uint64_t bytes = 0;
-  for (const auto& [prefix, table] : tables) bytes += table.garbage_bytes;
-  return bytes;
-}
-
 Result<Duration> SpaceReclaimer::reclaim_space(uint64_t used_bytes) {
-  TWINSTORE_TRY_IO(free_expired_cells());
   TWINSTORE_TRY_IO(free_unpinned_garbage());
   const auto start_time = SteadyClock::now();
-  TWINSTORE_TRY_IO(database_.delete_obsolete_tables());
   for (const CellSpace changed : database_.get_values().list_changed_spaces()) {
     if (!pinned_values_.contains(changed)) TWINSTORE_TRY_IO(find_value_garbage(changed));
   }
-  uint64_t garbage_bytes = garbage_.sum_value_bytes();
-  if (!table_ticket_) {
-    for (const auto& [prefix, count] : database_.list_deletion_counts())
-      TWINSTORE_TRY_IO(find_table_garbage(prefix, count));
-    garbage_bytes += garbage_.sum_table_bytes();
+  std::erase_if(garbage_, [](const auto& entry) { return entry.second.empty(); });
+  std::map<VolumeId, uint64_t> garbage_bytes;
+  for (const auto& [space, files] : garbage_) {
+    for (const FileGarbage& file : files) garbage_bytes[space.volume] += file.garbage_bytes;
+  }
+  for (const std::shared_ptr<Generation>& generation : database_.get_generations().list_generations()) {
+    if (const uint64_t bytes = estimate_deleted_bytes(*generation->get_view()); bytes != 0)
+      garbage_bytes[generation->get_id().space.volume] += bytes;
   }
   const Duration search_time = SteadyClock::now() - start_time;
 
-  if (garbage_bytes <= used_bytes / kUsedBytesPerGarbageByte) return search_time;
-  TWINSTORE_TRY_IO(flush_deletions());
+  uint64_t total_bytes = 0;
+  for (const auto& [volume, bytes] : garbage_bytes) total_bytes += bytes;
+  if (total_bytes <= used_bytes / kUsedBytesPerGarbageByte) return search_time;
+  const ReadPins::Ticket ticket = database_.get_read_pins().get_next_ticket();
+  for (const auto& [volume, bytes] : garbage_bytes) TWINSTORE_TRY_IO(database_.flush(volume));
+  for (auto& [space, files] : std::exchange(garbage_, {})) pinned_values_[space] = {ticket, std::move(files)};
   TWINSTORE_TRY_IO(free_unpinned_garbage());
   return search_time;
-}
-
-Result<> SpaceReclaimer::flush_deletions() {
-  const ReadPins::Ticket ticket = database_.get_read_pins().get_next_ticket();
-  TWINSTORE_TRY_IO(database_.flush());
-  for (auto& [space, files] : std::exchange(garbage_.values, {})) {
-    if (!files.empty()) pinned_values_[space] = {ticket, std::move(files)};
-  }
-  if (!table_ticket_) table_ticket_ = ticket;
-  return {};
-}
-
-Result<> SpaceReclaimer::free_expired_cells() {
-  const uint64_t timestamp = database_.get_expiry_timestamp();
-  if (std::exchange(searched_expiry_timestamp_, timestamp) == timestamp) return {};
-  const Result<std::vector<EncodedKeyRange>> ranges = database_.list_expired_ranges();
-  TWINSTORE_TRY_IO(ranges);
-  for (const EncodedKeyRange& range : *ranges) TWINSTORE_TRY_IO(database_.compact_range(range));
-  return {};
 }
 
 Result<> SpaceReclaimer::find_value_garbage(CellSpace space) {
@@ -110,7 +88,7 @@ Result<> SpaceReclaimer::find_value_garbage(CellSpace space) {
       TWINSTORE_TRY_IO(database_.check_result(reader.read_uncached(*extent)));
   }
 
-  std::vector<FileGarbage>& files = garbage_.values[space] = {};
+  std::vector<FileGarbage>& files = garbage_[space] = {};
   for (const auto& [number, size] : file_sizes) {
     const auto live = std::ranges::equal_range(extents, number, {}, &ValueExtent::file);
     FileGarbage file{.number = number, .size = size};
@@ -127,21 +105,6 @@ Result<> SpaceReclaimer::find_value_garbage(CellSpace space) {
   return {};
 }
 
-Result<> SpaceReclaimer::find_table_garbage(const std::string& prefix, uint64_t deletion_count) {
-  TableGarbage& table = garbage_.tables[prefix];
-  // An estimate reads the properties of every table in the range.
-  const uint64_t new_count = deletion_count - table.deletion_count;
-  if (new_count == 0 || new_count < table.deletion_count % kRangeDeletionCount / 16) return {};
-  const Result<RangeSize> size = database_.measure_range(get_deleted_range(prefix, deletion_count));
-  TWINSTORE_TRY_IO(size);
-  const double deleted_fraction =
-      static_cast<double>(deletion_count) / static_cast<double>(std::max(size->cell_count, deletion_count));
-  const auto garbage_bytes = static_cast<uint64_t>(deleted_fraction * static_cast<double>(size->bytes));
-  table = {.deletion_count = deletion_count, .live_bytes = size->bytes - garbage_bytes};
-  if (garbage_bytes * kMaxRewriteRatio >= table.live_bytes) table.garbage_bytes = garbage_bytes;
-  return {};
-}
-
 Result<> SpaceReclaimer::free_unpinned_garbage() {
   const ReadPins& pins = database_.get_read_pins();
   for (auto next = pinned_values_.begin(); next != pinned_values_.end();) {
@@ -150,14 +113,6 @@ Result<> SpaceReclaimer::free_unpinned_garbage() {
     if (pins.has_pin_before(entry->second.ticket, space)) continue;
     const PinnedValues values = std::move(pinned_values_.extract(entry).mapped());
     for (const FileGarbage& file : values.files) TWINSTORE_TRY_IO(free_value_garbage(space, file));
-  }
-  if (!table_ticket_ || pins.has_pin_before(*table_ticket_)) return {};
-  table_ticket_.reset();
-  for (const auto& [prefix, table] : std::map(garbage_.tables)) {
-    if (table.garbage_bytes == 0 && table.live_bytes != 0) continue;
-    TWINSTORE_TRY_IO(free_table_garbage(prefix, table));
-    // If the space was lacking, the next search estimates the garbage again.
-    garbage_.tables.erase(prefix);
   }
   return {};
 }
@@ -170,16 +125,6 @@ Result<> SpaceReclaimer::free_value_garbage(CellSpace space, const FileGarbage& 
   if (database_.run_between_writes([&] { return values.remove_file(space, file.number, file.size); }))
     return disk.remove_file(path);
   return disk.punch_holes(path, find_holes({}, file.size));
-}
-
-Result<> SpaceReclaimer::free_table_garbage(const std::string& prefix, const TableGarbage& table) {
-  for (const EncodedKeyRange& range : {get_deleted_range(prefix, table.deletion_count),
-                                       get_prefix_range(kValueIndexTag + prefix.substr(1))}) {
-    const Result<bool> is_compacted = database_.compact_range(range, garbage_.sum_table_bytes());
-    if (!is_compacted.value_or(false)) return is_compacted.map([](bool) {});
-  }
-  TWINSTORE_TRY_IO(database_.measure_blobs(decode_space(prefix).volume));
-  return database_.subtract_deletions(prefix, table.deletion_count);
 }
 
 }  // namespace twinstore

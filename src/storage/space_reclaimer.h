@@ -5,8 +5,8 @@
 namespace twinstore {
 
 // Returns the space of deleted and overwritten cells to the file system, also on a disk that gets no further
-// writes. It punches holes into value files, which needs no free space, and compacts the tables of ranges
-// that are largely deleted, or expired. Not thread-safe.
+// writes. It punches holes into value files, which needs no free space, and flushes deletions, on which
+// CellCompactor then acts. Not thread-safe.
 class SpaceReclaimer {
  public:
   explicit SpaceReclaimer(CellDatabase& database) : database_(database) {}
@@ -30,42 +30,15 @@ class SpaceReclaimer {
     std::vector<FileGarbage> files;
   };
 
-  struct TableGarbage {
-    // When it was estimated.
-    uint64_t deletion_count = 0;
-    // 0 if a compaction is not worth its cost.
-    uint64_t garbage_bytes = 0;
-    uint64_t live_bytes = 0;
-  };
-
-  struct Garbage {
-    [[nodiscard]] uint64_t sum_value_bytes() const;
-    [[nodiscard]] uint64_t sum_table_bytes() const;
-
-    std::map<CellSpace, std::vector<FileGarbage>> values;
-    // By key prefix.
-    std::map<std::string, TableGarbage> tables;
-  };
-
   Result<> find_value_garbage(CellSpace space);
-  Result<> find_table_garbage(const std::string& prefix, uint64_t deletion_count);
   Result<> free_value_garbage(CellSpace space, const FileGarbage& file);
-  Result<> free_table_garbage(const std::string& prefix, const TableGarbage& table);
-  // Makes the deletions behind `garbage_` durable, and gives it a ticket.
-  Result<> flush_deletions();
   Result<> free_unpinned_garbage();
-  // RocksDB alone never compacts a table that no later write overlaps, as with ascending keys.
-  Result<> free_expired_cells();
 
   CellDatabase& database_;
-  Garbage garbage_;
-  // The expiry timestamp at the last search for expired cells.
-  uint64_t searched_expiry_timestamp_ = 0;
+  // Its deletions may not be durable yet.
+  std::map<CellSpace, std::vector<FileGarbage>> garbage_;
   // These spaces are not searched again until their garbage is freed.
   std::map<CellSpace, PinnedValues> pinned_values_;
-  // Set once the deletions behind `garbage_.tables` are durable. It waits for the earlier pins of all spaces,
-  // because a compaction keeps every cell that any RocksDB snapshot can read.
-  std::optional<ReadPins::Ticket> table_ticket_;
 };
 
 }  // namespace twinstore

@@ -40,14 +40,14 @@ Result<> release_reserve_if_full(Disk& disk) {
   return disk.sync_directory(disk.get_directory());
 }
 
-Result<> grow_reserve(Disk& disk) {
+Result<> grow_reserve(Disk& disk, uint64_t max_step_bytes) {
   const Result<uint64_t> reserve_bytes = measure_reserve(disk);
   TWINSTORE_TRY_IO(reserve_bytes);
   const Result<uint64_t> free_bytes = disk.measure_free_space();
   TWINSTORE_TRY_IO(free_bytes);
   const uint64_t target_bytes = std::min(
       {std::clamp(disk.get_used_bytes() / kUsedBytesPerReserveByte, kMinReserveBytes, kMaxReserveBytes),
-       (*reserve_bytes + *free_bytes) / 2, *reserve_bytes + kMaxStepBytes});
+       (*reserve_bytes + *free_bytes) / 2, *reserve_bytes + std::min(max_step_bytes, kMaxStepBytes)});
   const uint64_t offset = align_down(*reserve_bytes);
   if (offset + kMinStepBytes > target_bytes) return {};
 
@@ -60,23 +60,22 @@ Result<> grow_reserve(Disk& disk) {
   return (*file)->write_synced(offset, {buffer.data(), buffer.size()});
 }
 
-SpaceMonitor::SpaceMonitor(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool, Disk& disk)
-    : executor_(executor), disk_(disk), queue_(pool, 1) {
+SpaceMonitor::SpaceMonitor(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool, Disk& disk,
+                           std::shared_ptr<CellDatabase> database)
+    : executor_(executor), disk_(disk), database_(std::move(database)), queue_(pool, 1) {
   executor_.schedule(kUpdateInterval, [this] { update_space(); });
 }
 
 void SpaceMonitor::update_space() {
   executor_.execute(
       queue_, WorkClass::kScrub,
-      [&disk = disk_] {
-        return grow_reserve(disk)
-            .and_then([&] { return disk.measure_free_space(); })
-            .map([&](uint64_t free_bytes) { return disk.get_used_bytes() + free_bytes; });
+      [&disk = disk_, database = database_] {
+        SpaceBudget& budget = database->get_budget();
+        Result<> result = budget.measure_capacity();
+        if (result) result = grow_reserve(disk, budget.get_room(SpaceUse::kGrowth));
+        return result;
       },
-      [this](uint64_t usable_bytes) {
-        usable_bytes_ = usable_bytes;
-        executor_.schedule(kUpdateInterval, [this] { update_space(); });
-      });
+      [this] { executor_.schedule(kUpdateInterval, [this] { update_space(); }); });
 }
 
 Task SpaceMonitor::create_close_task() const {

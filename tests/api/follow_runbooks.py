@@ -187,12 +187,13 @@ class MismatchTest(RunbookTestCase):
         self.run_command("put edited/key right --timeout 30")
         volume = self.wait_until_healthy()["volumes"][-1]
         disk = next(copy["disk"] for copy in volume["replicas"] if copy["site"] == "south")
-        ldb = ("ldb", f"--db={self.get_disk_directory(disk)}/cells", "--hex", "--ignore_unknown_options")
         # The record must have been flushed, or the replay of the log would restore it.
         time.sleep(45)
         # If only its node stopped, a volume with one copy per site would be rebuilt without the edited copy.
         self.inject_faults("kill", "all")
-        cells = self.run_program(*ldb, "scan", f"--from=0x63{volume['id']:08X}")
+        directory = next(self.get_disk_directory(disk).glob(f"cells/{volume['id']}-*"))
+        ldb = ("ldb", f"--db={directory}", "--hex")
+        cells = self.run_program(*ldb, "scan")
         key, value = re.findall(rf"(0x\w+{b'edited/key'.hex().upper()}) : (0x\w+)", cells)[0]
         self.run_program(*ldb, "put", key, value[:-10] + b"wrong".hex())
         self.inject_faults("start", "all")

@@ -15,6 +15,8 @@ namespace {
 namespace fs = std::filesystem;
 using testing::HasSubstr;
 
+// The directory of volume 1.
+constexpr const char* kFirstGeneration = "cells/1-0-1";
 constexpr const char* kFirstSegment = "log/000000000001.segment";
 
 std::map<fs::path, std::string> read_directory(const fs::path& directory) {
@@ -95,7 +97,7 @@ TEST_P(CellFileCorruptionTest, VerifierFindsDamageBehindCachesAndOnlyItsVolumeIs
   expect_intact_volumes({1, 3});
   EXPECT_TRUE(read_file(get_disk_path("quarantine") / disk_.uuid /
                         path.lexically_relative(get_disk_path(""))) == damaged_contents);
-  EXPECT_GT(get_store().get_health().quarantined_bytes, 300000);
+  EXPECT_GT(get_store().get_health().quarantined_bytes, 100000);
   wait_for_verification();
 }
 
@@ -115,13 +117,13 @@ TEST_P(CellFileCorruptionTest, MissingFileIsDamage) {
   EXPECT_THAT(wait_for_failure(), HasSubstr("No such file"));
   restart_process();
   EXPECT_NE(disk_.uuid, uuid_);
-  EXPECT_EQ(disk_.volumes.at(0).header, "");
-  EXPECT_EQ(find_files(get_disk_path("quarantine"), GetParam()).size(), 2);
+  expect_intact_volumes({2, 3});
+  EXPECT_EQ(find_files(get_disk_path("quarantine"), ".sst").size() +
+                find_files(get_disk_path("quarantine"), ".values").size(),
+            1);
 }
 
 TEST_P(CellFileCorruptionTest, UnreadableSectorLosesOnlyItsVolumeAndFailsDiskOnce) {
-  // Empties the block cache, from which the volume could be copied.
-  restart_process();
   make_sector_unreadable(get_cell_file(2, GetParam()), 25000);
   EXPECT_THAT(wait_for_failure(), HasSubstr("Input/output error"));
   reopen_disk();
@@ -149,14 +151,14 @@ TEST_F(CorruptionTest, SecondDamageKeepsFirstQuarantine) {
   restart_process();
   const fs::path first_quarantine = get_disk_path("quarantine") / disk_.uuid;
   stop_process();
-  fs::remove(get_disk_path("cells/CURRENT"));
+  for (const char* name : {"cells/catalog-1", "cells/catalog-2"}) fs::remove(get_disk_path(name));
   restart_process();
   expect_intact_volumes({});
-  EXPECT_EQ(find_files(first_quarantine, ".values").size(), 3);
+  EXPECT_EQ(find_files(first_quarantine, ".values").size(), 1);
   EXPECT_EQ(find_files(get_disk_path("quarantine") / disk_.uuid, ".values").size(), 2);
 }
 
-TEST_F(CorruptionTest, PowerLossDuringReplacementLosesNoReadableVolume) {
+TEST_F(CorruptionTest, PowerLossDuringQuarantineLosesNoReadableVolume) {
   flip_bit(get_cell_file(2, ".sst"), 25000);
   const std::string damaged_contents = read_file(get_cell_file(2, ".sst")).value();
   wait_for_failure();
@@ -183,19 +185,16 @@ TEST_F(CorruptionTest, SuspectCellsWithoutDamageAreKept) {
 }
 
 // RocksDB takes a short MANIFEST for a torn write, and would delete the tables that it no longer lists.
-TEST_F(CorruptionTest, TruncatedRocksdbManifestIsDamageOnceLogIsTrimmed) {
-  append_entries(1, 2, 200);
-  write_cells(1, {}, 200);
-  wait_until([this] { return !fs::exists(get_disk_path(kFirstSegment)); });
+TEST_F(CorruptionTest, TruncatedRocksdbManifestIsDamage) {
   stop_process();
-  const std::string current = read_file(get_disk_path("cells/CURRENT")).value();
-  const fs::path manifest = get_disk_path("cells") / current.substr(0, current.size() - 1);
-  // Removes the flushes and any compaction, but not the database's creation.
+  const std::string current = read_file(get_disk_path(kFirstGeneration) / "CURRENT").value();
+  const fs::path manifest = get_disk_path(kFirstGeneration) / current.substr(0, current.size() - 1);
+  // Removes the flush, but not the database's creation.
   fs::resize_file(manifest, read_file(manifest).value().find("XXH3"));
-  const size_t table_count = find_files(get_disk_path("cells"), ".sst").size();
   restart_process();
   EXPECT_NE(disk_.uuid, uuid_);
-  EXPECT_EQ(find_files(get_disk_path("quarantine"), ".sst").size(), table_count);
+  expect_intact_volumes({2, 3});
+  EXPECT_EQ(find_files(get_disk_path("quarantine"), ".sst").size(), 1);
   const std::string new_uuid = disk_.uuid;
   restart_process();
   EXPECT_EQ(disk_.uuid, new_uuid);
@@ -222,25 +221,39 @@ TEST_F(CorruptionTest, InspectionReportsStateAndDamageAndChangesNothing) {
   EXPECT_TRUE(read_directory(directory) == files);
 }
 
-TEST_F(CorruptionTest, OperatorSalvagesQuarantineThatDidNotFitTwice) {
-  flip_bit(get_cell_file(2, ".sst"), 25000);
-  wait_for_failure();
-  const uint64_t used_bytes = get_store().get_health().used_bytes - fs::file_size(get_disk_path("reserve"));
+TEST_F(CorruptionTest, MissingDirectoryIsDamage) {
   stop_process();
-  fs::remove(get_disk_path("reserve"));
-  set_faults({.capacity_bytes = used_bytes + 320000});
-  disk_ = try_open_disk().value();
-  expect_intact_volumes({});
-  // A rebuild has started, and its source is lost.
-  write_cells(3, {});
-
-  const fs::path quarantine = get_disk_path("quarantine") / disk_.uuid;
-  stop_process();
-  ASSERT_TRUE(write_file_atomically(quarantine / "cells/INCOMPLETE", ""));
-  fs::rename(get_disk_path("cells"), get_disk_path("cells.new"));
-  fs::rename(quarantine / "cells", get_disk_path("cells"));
+  fs::remove_all(get_disk_path(kFirstGeneration));
   restart_process();
-  expect_intact_volumes({1, 3});
+  EXPECT_NE(disk_.uuid, uuid_);
+  expect_intact_volumes({2, 3});
+}
+
+TEST_F(CorruptionTest, VerifierFindsDamagedStateAndOnlyItsVolumeIsLost) {
+  flip_bit(get_disk_path(kFirstGeneration) / "state", 20);
+  EXPECT_THAT(wait_for_failure(), HasSubstr("state"));
+  restart_process();
+  EXPECT_NE(disk_.uuid, uuid_);
+  expect_intact_volumes({2, 3});
+}
+
+TEST_F(CorruptionTest, VerifierFindsDamagedOutcomeFile) {
+  write_cells(1, {{std::string(1, kExpiringKeyPrefix), generate_bytes(1, 1000)}}, 1);
+  const fs::path path = find_files(get_disk_path(kFirstGeneration), ".sst").at(1);
+  flip_bit(path, 500);
+  EXPECT_THAT(wait_for_failure(), HasSubstr("outcomes-"));
+  restart_process();
+  expect_intact_volumes({2, 3});
+}
+
+TEST_F(CorruptionTest, DamagedCopyOfTheCatalogLosesNothing) {
+  for (const char* name : {"cells/catalog-1", "cells/catalog-2"}) {
+    flip_bit(get_disk_path(name), 20);
+    EXPECT_THAT(wait_for_failure(), HasSubstr(name));
+    restart_process();
+    EXPECT_EQ(disk_.uuid, uuid_);
+    expect_intact_volumes({1, 2, 3});
+  }
 }
 
 TEST_F(CorruptionTest, TransientBitFlipsFailDiskButDiscardNothing) {
@@ -304,7 +317,8 @@ TEST_P(UnreadableHeaderTest, DiskOpensWithNewUuidAndStaysOpen) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Files, UnreadableHeaderTest,
-                         testing::Values("manifest", "cells/CURRENT", kFirstSegment));
+                         testing::Values("manifest", "cells/1-0-1/CURRENT", "cells/1-0-1/state",
+                                         kFirstSegment));
 
 TEST_F(CorruptionTest, UnreadableVerificationProgressIsNoDamage) {
   wait_for_verification();
@@ -317,7 +331,7 @@ TEST_F(CorruptionTest, UnreadableVerificationProgressIsNoDamage) {
 
 TEST_F(CorruptionTest, UnreadableRocksdbIdentityIsNoDamage) {
   stop_process();
-  make_sector_unreadable(get_disk_path("cells/IDENTITY"), 0);
+  make_sector_unreadable(get_disk_path(kFirstGeneration) / "IDENTITY", 0);
   reopen_disk();
   EXPECT_EQ(disk_.uuid, uuid_);
   expect_intact_volumes({1, 2, 3});
@@ -325,14 +339,14 @@ TEST_F(CorruptionTest, UnreadableRocksdbIdentityIsNoDamage) {
 
 TEST_F(CorruptionTest, VerifierFindsDamagedRocksdbManifest) {
   wait_for_verification();
-  for (const fs::directory_entry& entry : fs::directory_iterator(get_disk_path("cells"))) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(get_disk_path(kFirstGeneration))) {
     if (entry.path().filename().string().starts_with("MANIFEST-")) flip_bit(entry.path(), 20);
   }
   EXPECT_THAT(wait_for_failure(), HasSubstr("MANIFEST-"));
 }
 
 TEST_F(CorruptionTest, VerifierFindsDamagedCurrentFile) {
-  flip_bit(get_disk_path("cells/CURRENT"), 2);
+  flip_bit(get_disk_path(kFirstGeneration) / "CURRENT", 2);
   EXPECT_THAT(wait_for_failure(), HasSubstr("CURRENT"));
 }
 
@@ -388,10 +402,10 @@ TEST_F(CorruptionTest, DiskOfFormatVersion1IsRefusedAndUnchanged) {
   EXPECT_TRUE(read_directory(get_disk_path("")) == files);
 }
 
-TEST_F(CorruptionTest, LossOfManifestAndCurrentFileDeletesNoTable) {
+TEST_F(CorruptionTest, LossOfManifestAndCatalogDeletesNoTable) {
   stop_process();
   fs::remove(get_disk_path("manifest"));
-  fs::remove(get_disk_path("cells/CURRENT"));
+  for (const char* name : {"cells/catalog-1", "cells/catalog-2"}) fs::remove(get_disk_path(name));
   restart_process();
   EXPECT_EQ(find_files(get_disk_path("quarantine"), ".sst").size(), 3);
 }

@@ -21,7 +21,7 @@ TEST_F(StoreFaultTest, HungDiskBlocksOnlyItself) {
   const auto count_callback = [&](const auto&...) { ++finished_count; };
   get_store().append(1, {{1, 1, create_payload(1)}}, count_callback);
   get_store().write({.space = {1, 0}, .header = "new"}, [] {});
-  get_store().flush(count_callback);
+  get_store().flush(1, count_callback);
   for (int count = 0; count < 100; ++count)
     get_store().read({1, 0}, "key", WorkClass::kCounter, count_callback);
   wait_until([this] { return get_store().get_health().stall > 300ms; });
@@ -97,7 +97,7 @@ TEST_F(StoreFaultTest, FailedSyncFailsDiskPermanentlyAndRunsNoCallback) {
   wait_for_failure();
   set_faults({});
   get_store().append(1, {}, [] { ADD_FAILURE(); });
-  get_store().flush([] { ADD_FAILURE(); });
+  get_store().flush(1, [] { ADD_FAILURE(); });
   run_loop_for(100ms);
   EXPECT_TRUE(get_store().get_health().error);
 
@@ -143,7 +143,7 @@ TEST_F(StoreFaultTest, FlushToFullDiskFailsAndKeepsEarlierCells) {
   set_faults({.capacity_bytes = get_store().get_health().used_bytes + 50000});
   const auto cells = std::make_shared<CellMap>(CellMap{{"key", generate_bytes(1, 100000)}});
   get_store().write({.space = {1, 0}, .cells = cells, .header = "new"}, [] {});
-  get_store().flush([] { ADD_FAILURE(); });
+  get_store().flush(1, [] { ADD_FAILURE(); });
   EXPECT_THAT(wait_for_failure(), HasSubstr("No space"));
   restart_process();
   EXPECT_EQ(read_cell({1, 0}, "key"), "old");
@@ -176,18 +176,22 @@ TEST_F(StoreFaultTest, FullDiskFreesSpaceOfRemovedVolumeAndRestoresReserve) {
 }
 
 // S20: a read holds the last reference to the compaction's input.
-TEST_F(StoreFaultTest, FreesSpaceOfVolumeThatIsRemovedDuringReads) {
+TEST_F(StoreFaultTest, FreesSpaceOfRecordsThatAreDeletedDuringReads) {
   constexpr int kCellCount = 1000;
   CellMap cells;
   for (int index = 0; index < kCellCount; ++index) cells[std::to_string(index)] = generate_bytes(index, 4000);
-  write_cells(1, cells);
+  CellMap deletions;
+  for (const auto& [key, value] : cells) deletions[key + "-deleted"] = value;
+  write_cells(2, deletions);
   write_cells(2, cells);
+  for (auto& [key, value] : deletions) value.reset();
   restart_process();
   const uint64_t used_bytes = get_store().get_health().used_bytes;
   set_faults({.latency_ms = 50});
   int read_count = 0;
   int finished_count = 0;
-  get_store().remove_volume(1);
+  get_store().write({.space = {2, 0}, .cells = std::make_shared<CellMap>(deletions), .header = "header"},
+                    [] {});
   wait_until([&] {
     while (read_count < finished_count + 4) {
       get_store().read({2, 0}, std::to_string(read_count++ % kCellCount), WorkClass::kCounter,
@@ -230,13 +234,15 @@ TEST_F(StoreFaultTest, IdleDiskFreesSpaceOfRemovedVolumeAndDroppedGeneration) {
 
 class InterruptedCompactionTest : public StoreFaultTest, public testing::WithParamInterface<bool> {};
 
-TEST_P(InterruptedCompactionTest, KeepsOtherVolume) {
+TEST_P(InterruptedCompactionTest, KeepsAllCells) {
   CellMap cells;
-  for (int index = 0; index < 500; ++index) cells[std::to_string(index)] = generate_bytes(index, 4000);
-  write_cells(1, cells);
-  get_store().remove_volume(1);
+  for (int index = 0; index < 1000; ++index) cells[std::to_string(index)] = generate_bytes(index, 4000);
   write_cells(2, cells);
+  CellMap deletions;
+  for (int index = 0; index < 500; ++index)
+    deletions[cells.extract(std::to_string(2 * index)).key()] = std::nullopt;
   set_faults({.bytes_per_second = 1'000'000});
+  write_cells(2, deletions);
   // The compaction has begun to write its output.
   wait_until([this, used_bytes = get_store().get_health().used_bytes] {
     return get_store().get_health().used_bytes > used_bytes + 100'000;
@@ -246,7 +252,6 @@ TEST_P(InterruptedCompactionTest, KeepsOtherVolume) {
     wait_for_failure();
   }
   restart_process();
-  EXPECT_TRUE(scan_cells({.space = {1, 0}}).empty());
   EXPECT_TRUE(scan_cells({.space = {2, 0}}) == cells);
 }
 
@@ -255,13 +260,11 @@ INSTANTIATE_TEST_SUITE_P(ByCloseOrFailure, InterruptedCompactionTest, testing::B
 TEST_F(StoreFaultTest, TryReadAnswersOnlyFromMemory) {
   const CellMap cells{{"small", "value"}, {"large", generate_bytes(1, 50000)}};
   write_cells(1, cells);
-  // The header is then in another file, so that opening the disk does not cache the cells' block.
-  write_cells(2, {});
   restart_process();
   CellValue value;
   EXPECT_FALSE(get_store().try_read({1, 0}, "large", value));
   EXPECT_EQ(read_cell({1, 0}, "small"), "value");
-  EXPECT_EQ(read_cell({1, 1}, "small"), std::nullopt);
+  EXPECT_EQ(read_cell({1, 0}, "smaller"), std::nullopt);
   set_faults({.is_hung = true});
   ASSERT_TRUE(get_store().try_read({1, 0}, "small", value));
   EXPECT_EQ(value, "value");
@@ -270,7 +273,7 @@ TEST_F(StoreFaultTest, TryReadAnswersOnlyFromMemory) {
   wait_until([&] {
     set_faults({.is_hung = true});
     value = "unset";
-    if (get_store().try_read({1, 1}, "small", value)) return true;
+    if (get_store().try_read({1, 0}, "smaller", value)) return true;
     set_faults({});
     return false;
   });
@@ -279,22 +282,14 @@ TEST_F(StoreFaultTest, TryReadAnswersOnlyFromMemory) {
   set_faults({});
 }
 
-TEST_F(StoreFaultTest, CompactionDropsOnlyExpiredCells) {
-  const auto encode_time = [](uint64_t micros) {
-    std::string value;
-    append_integer(value, micros);
-    return value;
-  };
+TEST_F(StoreFaultTest, DropsOnlyExpiredCells) {
   const std::string prefix(1, kExpiringKeyPrefix);
-  const CellMap kept{{prefix + "future", encode_time(2)}, {"plain", encode_time(1)}};
-  get_store().set_expiry_timestamp(2);
+  const std::string expired = encode_integer<uint64_t>(1);
+  const CellMap kept{{prefix + "future", encode_integer<uint64_t>(2)}, {"plain", expired}};
+  write_cells(1, {{prefix + "small", expired}, {prefix + "large", expired + generate_bytes(1, 20000)}});
   write_cells(1, kept);
-  write_cells(
-      1, {{prefix + "small", encode_time(1)}, {prefix + "large", encode_time(1) + generate_bytes(1, 20000)}});
-  for (int flush_count = 0; scan_cells({.space = {1, 0}}).size() > kept.size(); ++flush_count) {
-    ASSERT_LT(flush_count, 100);
-    write_cells(1, {});
-  }
+  get_store().set_expiry_timestamp(2);
+  wait_until([&] { return scan_cells({.space = {1, 0}}).size() <= kept.size(); });
   EXPECT_TRUE(scan_cells({.space = {1, 0}}) == kept);
 }
 

@@ -2,12 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include <future>
-#include <thread>
-
 #include "common/files.h"
-#include "storage/cell_database.h"
-#include "storage/cell_iterator.h"
+#include "disk/disk.h"
 #include "tests/storage/store_fixture.h"
 
 namespace twinstore {
@@ -46,7 +42,9 @@ class FullDiskTest : public StoreFixture {
           [] {});
     }
     const auto is_flushed = std::make_shared<bool>(false);
-    get_store().flush([is_flushed] { *is_flushed = true; });
+    // Their callbacks run in order.
+    for (VolumeId volume = 1; volume <= kVolumeCount; ++volume)
+      get_store().flush(volume, [is_flushed, volume] { *is_flushed = volume == kVolumeCount; });
     wait_until([&] { return *is_flushed || get_store().get_health().error; });
     ASSERT_EQ(get_store().get_health().error, std::nullopt);
   }
@@ -88,115 +86,9 @@ TEST_F(FullDiskTest, CompactionThatDoesNotFitNeitherFailsTheDiskNorStopsWrites) 
   EXPECT_EQ(list_intact_volumes().size(), kVolumeCount);
 }
 
-TEST(FullDiskDatabaseTest, WriterWaitsForTheDeletionOfObsoleteTables) {
-  const TemporaryDirectory directory;
-  Disk disk(directory.get_path(), DiskMode::kModelledSsd, true);
-  disk.set_faults({.capacity_bytes = kCapacityBytes / 2});
-  CellDatabase database(disk, directory.get_path() / "cells",
-                        {.pool = std::make_shared<ThreadPool>(),
-                         .block_cache = create_block_cache(1 << 20),
-                         .write_buffer_bytes = 64 << 20,
-                         .on_background_error = [](const Error& error) { ADD_FAILURE() << error.message; }});
-  ASSERT_TRUE(database.open(CellOpenMode::kCreate));
-  std::mutex mutex;
-  // Each one delays the deletion of the tables that were live at its creation.
-  std::vector<std::unique_ptr<CellIterator>> iterators;
-  auto writer = std::async(std::launch::async, [&]() -> Result<> {
-    constexpr size_t kValueBytes = 2000;
-    for (uint64_t seed = 0; seed * kValueBytes < kCapacityBytes;) {
-      const auto cells = std::make_shared<CellMap>();
-      for (int index = 0; index < 150; ++index)
-        (*cells)[fmt::format("r{}", index)] = generate_bytes(++seed, kValueBytes);
-      const CellMutation mutation = StoreBatch{.space = {1, 0}, .cells = cells};
-      TWINSTORE_TRY_IO(database.write({&mutation, 1}));
-      TWINSTORE_TRY_IO(database.flush());
-      std::unique_ptr<CellIterator> iterator(
-          new CellIterator(database.create_iterator(get_prefix_range({kCellKeyTag}))));
-      const std::lock_guard lock(mutex);
-      iterators.push_back(std::move(iterator));
-    }
-    return {};
-  });
-  // Releases the tables whenever the writer stalls.
-  for (size_t previous_count = 0; writer.wait_for(300ms) == std::future_status::timeout;) {
-    const std::lock_guard lock(mutex);
-    if (std::exchange(previous_count, iterators.size()) == iterators.size()) iterators.clear();
-  }
-  EXPECT_TRUE(writer.get());
-}
-
-// On a small disk, a write requests a flush. RocksDB refuses that if another flush has just stopped writes.
-TEST(FullDiskDatabaseTest, WriteStopDoesNotFailAWrite) {
-  const TemporaryDirectory directory;
-  Disk disk(directory.get_path(), DiskMode::kModelledSsd, true);
-  disk.set_faults({.capacity_bytes = kCapacityBytes});
-  CellDatabase database(disk, directory.get_path() / "cells",
-                        {.pool = std::make_shared<ThreadPool>(),
-                         .block_cache = create_block_cache(1 << 20),
-                         .write_buffer_bytes = 8 << 20,
-                         .on_background_error = [](const Error& error) { ADD_FAILURE() << error.message; }});
-  ASSERT_TRUE(database.open(CellOpenMode::kCreate));
-  const auto cells = std::make_shared<CellMap>();
-  for (int index = 0; index < 300; ++index) (*cells)[fmt::format("r{}", index)] = std::string(2000, 'x');
-  const CellMutation mutation = StoreBatch{.space = {1, 0}, .cells = cells};
-  std::array<std::jthread, 8> flushers;
-  for (std::jthread& flusher : flushers) {
-    flusher = std::jthread([&](const std::stop_token& token) {
-      while (!token.stop_requested()) {
-        EXPECT_TRUE(database.flush());
-        std::this_thread::sleep_for(100us);
-      }
-    });
-  }
-  for (int index = 0; index < 200; ++index) {
-    const Result<> written = database.write({&mutation, 1});
-    ASSERT_TRUE(written) << written.error().message;
-  }
-}
-
-// The parameter is the number of tables in level 0. RocksDB compacts 4 automatically.
-class FreeSpaceLossTest : public testing::TestWithParam<int> {};
-
-TEST_P(FreeSpaceLossTest, CompactionIsPostponedBeforeTheNextPeriodicMeasurement) {
-  const TemporaryDirectory directory;
-  Disk disk(directory.get_path(), DiskMode::kModelledSsd, true);
-  CellDatabase database(disk, directory.get_path() / "cells",
-                        {.pool = std::make_shared<ThreadPool>(),
-                         .block_cache = create_block_cache(1 << 20),
-                         .write_buffer_bytes = 64 << 20,
-                         .on_background_error = [](const Error& error) { ADD_FAILURE() << error.message; }});
-  ASSERT_TRUE(database.open(CellOpenMode::kCreate));
-  constexpr CellSpace kSpace{1, 0};
-  constexpr int kCellsPerTable = 100;
-  constexpr size_t kValueBytes = 2000;
-  for (int table_index = 0; table_index < GetParam(); ++table_index) {
-    const auto cells = std::make_shared<CellMap>();
-    for (int index = 0; index < kCellsPerTable; ++index) {
-      (*cells)[fmt::format("r{}-{}", index, table_index)] =
-          generate_bytes((table_index * kCellsPerTable) + index, kValueBytes);
-    }
-    if (table_index + 1 == GetParam())
-      disk.set_faults({.capacity_bytes = disk.get_used_bytes() + (2 * kCellsPerTable * kValueBytes)});
-    const CellMutation mutation = StoreBatch{.space = kSpace, .cells = cells};
-    ASSERT_TRUE(database.write({&mutation, 1}));
-    ASSERT_TRUE(database.flush());
-  }
-  const EncodedKeyRange range = get_space_range(kCellKeyTag, kSpace);
-  const Result<bool> is_compacted = database.compact_range(range);
-  ASSERT_TRUE(is_compacted) << is_compacted.error().message;
-  EXPECT_FALSE(*is_compacted);
-
-  disk.set_faults({});
-  EXPECT_TRUE(database.compact_range(range).value());
-  EXPECT_EQ(database.scan({.space = kSpace, .max_bytes = SIZE_MAX}, nullptr).value().cells.size(),
-            GetParam() * kCellsPerTable);
-}
-
-INSTANTIATE_TEST_SUITE_P(TableCount, FreeSpaceLossTest, testing::Values(3, 4));
-
 class DamagedFullDiskTest : public FullDiskTest, public testing::WithParamInterface<size_t> {
  protected:
-  // Damages volume 4, in a value file or in a table that holds no other volume.
+  // Damages volume 4, in a value file or in a table.
   void SetUp() override {
     FullDiskTest::SetUp();
     ASSERT_NO_FATAL_FAILURE(fill_disk(kCapacityBytes * 65 / 100, GetParam()));
@@ -217,17 +109,14 @@ TEST_P(DamagedFullDiskTest, OnlyTheDamagedVolumeIsLost) {
   EXPECT_GT(get_store().get_health().quarantined_bytes, kCapacityBytes * 65 / 100 / kVolumeCount);
 }
 
-// Known issue U7: the repair copies a whole volume before it deletes the volume's old files.
-TEST_P(DamagedFullDiskTest, VolumeLargerThanTheFreeSpaceIsExpectedToStayInTheQuarantine) {
-  // Each volume takes 8% of kCapacityBytes, and all take 65%.
-  restart_with_capacity(kCapacityBytes * 72 / 100);
-  ASSERT_LT(list_intact_volumes().size(), kVolumeCount - 1)
-      << "the bug is fixed: require every undamaged volume";
-  ASSERT_GT(get_store().get_health().quarantined_bytes, 2 * kCapacityBytes * 65 / 100 / kVolumeCount);
-  GTEST_SKIP() << "expected failure: undamaged volumes are only in the quarantine";
+// U7: the repair copies nothing.
+TEST_P(DamagedFullDiskTest, RepairNeedsNoFreeSpace) {
+  restart_with_capacity(
+      Disk(get_disk_path(""), DiskMode::kReal, false).measure_directory(get_disk_path("")).value());
+  EXPECT_THAT(list_intact_volumes(), testing::ElementsAre(1, 2, 3, 5, 6, 7, 8));
 }
 
-TEST_P(DamagedFullDiskTest, PowerLossDuringTheReplacementLosesNoOtherVolume) {
+TEST_P(DamagedFullDiskTest, PowerLossDuringTheRepairLosesNoOtherVolume) {
   for (Duration delay = 20ms; fs::exists(get_disk_path("cells.suspect")); delay = delay * 3 / 2) {
     ASSERT_LT(delay, 60s);
     stop_process();
@@ -238,35 +127,6 @@ TEST_P(DamagedFullDiskTest, PowerLossDuringTheReplacementLosesNoOtherVolume) {
   }
   restart_with_capacity(kCapacityBytes);
   EXPECT_THAT(list_intact_volumes(), testing::ElementsAre(1, 2, 3, 5, 6, 7, 8));
-}
-
-TEST_P(DamagedFullDiskTest, ResumedReplacementDeletesTheFilesOfAnInterruptedCopy) {
-  Disk disk(get_disk_path(""), DiskMode::kModelledSsd, false);
-  {
-    CellDatabase replacement(
-        disk, get_disk_path("cells.new"),
-        {.pool = std::make_shared<ThreadPool>(), .block_cache = create_block_cache(1 << 20)});
-    ASSERT_TRUE(replacement.open(CellOpenMode::kCreate));
-    ValueCatalog& values = replacement.get_values();
-    const std::string contents(kCapacityBytes * 7 / 100, 'x');
-    ASSERT_TRUE(write_file_atomically(values.reserve_temporary_path(), contents));
-    ASSERT_TRUE(write_file_atomically(values.get_directory().get_file_path({1, 0}, values.reserve_number()),
-                                      contents));
-  }
-  ASSERT_TRUE(write_file_atomically(get_disk_path("cells/INCOMPLETE"), ""));
-  // A volume takes 8% of kCapacityBytes, so with the margin it fits only after both files are deleted.
-  restart_with_capacity(disk.measure_directory(disk.get_directory()).value() + (kCapacityBytes * 2 / 100));
-  EXPECT_THAT(list_intact_volumes(), testing::Contains(1));
-}
-
-TEST_P(DamagedFullDiskTest, VolumeWithDeletedFilesIsNeverCopiedInPart) {
-  restart_with_capacity(kCapacityBytes);
-  const fs::path quarantine = get_disk_path("quarantine") / disk_.uuid;
-  stop_process();
-  fs::remove_all(get_disk_path("cells"));
-  fs::rename(quarantine / "cells", get_disk_path("cells"));
-  restart_with_capacity(kCapacityBytes);
-  EXPECT_LT(list_intact_volumes().size(), kVolumeCount - 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(ValueBytes, DamagedFullDiskTest, testing::Values(2000, 25'000));

@@ -161,7 +161,7 @@ TEST_F(LargeValueTest, DeletionsBeforeRestartAreFreedAfterIt) {
   restart_process();
   replace_cells(1, records, std::nullopt, [](int /*index*/) { return true; });
   get_store().remove_volume(2);
-  write_cells(3, {});
+  write_cells(1, {});
   ASSERT_GT(measure_cell_bytes(), 6'000'000);
   options_.reclaim_interval = 50ms;
   restart_process();
@@ -224,17 +224,6 @@ TEST_F(LargeValueTest, SharedSnapshotKeepsOnlyThePhotosOfItsVolumes) {
     EXPECT_TRUE(scan_cells({.space = {volume, 0}, .snapshot = snapshot}) == cells);
   snapshots.clear();
   wait_until_cells_fit(2 * kPhotoBytes);
-}
-
-TEST_F(LargeValueTest, TablesAreNeverRewrittenForTheirAge) {
-  for (const auto& entry : std::filesystem::directory_iterator(get_disk_path("cells"))) {
-    if (!entry.path().filename().string().starts_with("OPTIONS-")) continue;
-    EXPECT_THAT(read_file(entry.path()).value(),
-                testing::AllOf(testing::HasSubstr(" periodic_compaction_seconds=0\n"),
-                               testing::HasSubstr(" ttl=0\n")));
-    return;
-  }
-  FAIL() << "RocksDB wrote no options file";
 }
 
 TEST(KeyFilterTest, MatchesAllAddedKeysAndFewOthers) {

@@ -58,8 +58,9 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
 
   void write_random_batch() {
     StoreBatch batch{.space = draw_space(), .header = std::to_string(++unique_number_)};
-    batch.applied_index = std::max(cells_.get_latest().get_volume(batch.space.volume).applied_index,
-                                   next_indexes_[batch.space.volume] * draw_below(11) / 10);
+    batch.applied_index =
+        std::max(cells_[batch.space.volume].get_latest().get_volume(batch.space.volume).applied_index,
+                 next_indexes_[batch.space.volume] * draw_below(11) / 10);
     if (draw_below(15) == 0) batch.dropped_generation = draw_below(kGenerationCount);
     const auto cells = std::make_shared<CellMap>();
     for (uint64_t count = draw_below(5); count > 0; --count) {
@@ -67,7 +68,7 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
       (*cells)[draw_key()] = draw_below(5) == 0 ? CellValue() : generate_bytes(random_(), size);
     }
     if (!cells->empty()) batch.cells = cells;
-    cells_.add_change([batch](CellModel& model) { model.apply_batch(batch); });
+    cells_[batch.space.volume].add_change([batch](CellModel& model) { model.apply_batch(batch); });
     get_store().write(std::move(batch), [] {});
   }
 
@@ -83,10 +84,10 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
       log_.add_change([=](LogModel& log) { log.metadata[volume] = metadata; });
       get_store().write_metadata(volume, metadata);
     } else if (choice < 153) {
-      get_store().flush(cells_.create_acknowledgement());
+      get_store().flush(volume, cells_[volume].create_acknowledgement());
     } else if (choice < 154) {
       log_.add_change([=](LogModel& log) { log.remove_volume(volume); });
-      cells_.add_change([=](CellModel& model) { model.volumes.erase(volume); });
+      cells_[volume].add_change([=](CellModel& model) { model.volumes.erase(volume); });
       removed_volumes_.insert(volume);
       get_store().remove_volume(volume);
       EXPECT_TRUE(get_store().get_runs(volume).empty());
@@ -146,7 +147,8 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
       for (uint32_t generation = 0; generation < kGenerationCount; ++generation) {
         const CellSpace space{volume, generation};
         get_store().create_snapshot(
-            space, [this, space, expected = cells_.get_latest().get_cells(space)](auto snapshot) {
+            space,
+            [this, space, expected = cells_[space.volume].get_latest().get_cells(space)](auto snapshot) {
               snapshots_[space] = std::move(snapshot);
               snapshot_cells_[space] = expected;
             });
@@ -158,11 +160,14 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
     wait_for_task([this](Task done) { get_store().append(1, {}, std::move(done)); });
     wait_for_task(
         [this](Task done) { get_store().create_snapshot({1, 0}, [done](const auto&) { done(); }); });
-    EXPECT_TRUE(is_log_explained(list_stored_entries(), log_.get_latest(), cells_.get_latest(), {}));
+    CellModel latest;
+    for (const auto& [volume, history] : cells_)
+      latest.volumes.merge(CellModel(history.get_latest()).volumes);
+    EXPECT_TRUE(is_log_explained(list_stored_entries(), log_.get_latest(), latest, {}));
     const CellSpace space = draw_space();
     check_payloads(space.volume);
 
-    CellMap expected = cells_.get_latest().get_cells(space);
+    CellMap expected = cells_[space.volume].get_latest().get_cells(space);
     const CellScan scan{
         .space = space, .start_key = draw_key(), .end_key = draw_key(), .max_count = 1 + draw_below(9)};
     CellMap expected_range = expected;
@@ -230,33 +235,36 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
       if (!volume.header.empty()) headers[volume.id] = volume.header;
       if (!volume.metadata.empty()) stored.metadata[volume.id] = volume.metadata;
     }
-    const std::vector<CellModel> cell_states = cells_.list_possible_states();
-    const auto cells = std::ranges::find_if(cell_states, [&](const CellModel& state) {
-      return std::ranges::equal(state.volumes, headers, [](const auto& volume, const auto& header) {
-        return volume.first == header.first && volume.second.header == header.second;
-      });
-    });
-    ASSERT_TRUE(cells != cell_states.end()) << "the headers match no prefix of the batches";
+    CellModel cells;
+    for (VolumeId volume = 1; volume <= kVolumeCount; ++volume) {
+      std::vector<CellModel> states = cells_[volume].list_possible_states();
+      const auto state = std::ranges::find(
+          states, headers[volume], [&](const CellModel& model) { return model.get_volume(volume).header; });
+      ASSERT_TRUE(state != states.end())
+          << "the header of volume " << volume << " matches no prefix of its batches";
+      cells_[volume].reset_state(*state);
+      cells.volumes.merge(state->volumes);
+    }
     ASSERT_TRUE(std::ranges::any_of(log_.list_possible_states(),
                                     [&](const LogModel& log) {
                                       return log.metadata == stored.metadata &&
-                                             is_log_explained(stored.entries, log, *cells, removed_volumes_);
+                                             is_log_explained(stored.entries, log, cells, removed_volumes_);
                                     }))
-        << "the log matches no prefix of the appends: " << describe_log_prefixes(stored, *cells);
+        << "the log matches no prefix of the appends: " << describe_log_prefixes(stored, cells);
     for (VolumeId volume = 1; volume <= kVolumeCount; ++volume) {
       check_payloads(volume);
       for (uint32_t generation = 0; generation < kGenerationCount; ++generation) {
-        ASSERT_TRUE(scan_cells({.space = {volume, generation}}) == cells->get_cells({volume, generation}));
+        ASSERT_TRUE(scan_cells({.space = {volume, generation}}) == cells.get_cells({volume, generation}));
       }
     }
-    cells_.reset_state(*cells);
     log_.reset_state(stored);
     removed_volumes_.clear();
   }
 
   std::mt19937_64 random_{GetParam() + 1000ULL * GTEST_FLAG_GET(random_seed)};
   ChangeHistory<LogModel> log_;
-  ChangeHistory<CellModel> cells_;
+  // A crash keeps a prefix of each.
+  std::map<VolumeId, ChangeHistory<CellModel>> cells_;
   std::map<VolumeId, LogIndex> next_indexes_;
   std::set<VolumeId> removed_volumes_;
   std::map<CellSpace, std::shared_ptr<const StoreSnapshot>> snapshots_;

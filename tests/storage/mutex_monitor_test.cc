@@ -20,10 +20,8 @@ class JobObserver final : public rocksdb::EventListener, public rocksdb::Compact
   explicit JobObserver(MutexMonitor& monitor) : monitor_(monitor) {}
 
   [[nodiscard]] const char* Name() const override { return "JobObserver"; }
-  void OnFlushCompleted(rocksdb::DB*, const rocksdb::FlushJobInfo&) override {
-    was_held_after_flush = may_be_held(monitor_);
-  }
-  void OnCompactionCompleted(rocksdb::DB*, const rocksdb::CompactionJobInfo&) override {
+  // It follows the monitor's listener, and precedes the installation.
+  void OnSubcompactionCompleted(const rocksdb::SubcompactionJobInfo&) override {
     was_held_after_compaction = may_be_held(monitor_);
   }
   bool Filter(int, const rocksdb::Slice&, const rocksdb::Slice&, std::string*, bool*) const override {
@@ -31,7 +29,6 @@ class JobObserver final : public rocksdb::EventListener, public rocksdb::Compact
     return false;
   }
 
-  std::atomic<bool> was_held_after_flush = false;
   std::atomic<bool> was_held_after_compaction = false;
   mutable std::atomic<bool> was_free_during_merge = false;
 
@@ -59,9 +56,7 @@ TEST(MutexMonitorTest, CoversTheInstallationOfResultsButNotTheMerge) {
   const auto monitor = std::make_shared<MutexMonitor>();
   const auto observer = std::make_shared<JobObserver>(*monitor);
   {
-    const auto env = create_rocksdb_env(disk, std::make_shared<ThreadPool>(),
-                                        {.get_compaction_debt = [] { return 0.0; },
-                                         .run_job = [&](const Task& job) { monitor->run_as_holder(job); }});
+    const auto env = create_rocksdb_env(disk, std::make_shared<ThreadPool>());
     rocksdb::Options options;
     options.create_if_missing = true;
     options.env = env.get();
@@ -72,9 +67,11 @@ TEST(MutexMonitorTest, CoversTheInstallationOfResultsButNotTheMerge) {
     const std::unique_ptr<rocksdb::DB> database(opened);
     for (int index = 0; index < 100'000; ++index)
       ASSERT_TRUE(database->Put({}, std::to_string(index), "").ok());
-    ASSERT_TRUE(database->CompactRange({}, nullptr, nullptr).ok());
+    ASSERT_TRUE(database->Flush({}).ok());
+    std::vector<rocksdb::LiveFileMetaData> tables;
+    database->GetLiveFilesMetaData(&tables);
+    monitor->run_as_holder([&] { EXPECT_TRUE(database->CompactFiles({}, {tables.at(0).name}, 1).ok()); });
   }
-  EXPECT_TRUE(observer->was_held_after_flush);
   EXPECT_TRUE(observer->was_held_after_compaction);
   EXPECT_TRUE(observer->was_free_during_merge);
   EXPECT_FALSE(may_be_held(*monitor));

@@ -101,7 +101,7 @@ void StoreFixture::write_cells(VolumeId volume, CellMap cells, LogIndex applied_
                      .header = "header",
                      .applied_index = applied_index},
                     [] {});
-  wait_for_task([this](Task done) { get_store().flush(std::move(done)); });
+  wait_for_task([&](Task done) { get_store().flush(volume, std::move(done)); });
 }
 
 CellValue StoreFixture::read_cell(CellSpace space, const std::string& key) {

@@ -5,26 +5,22 @@
 #include <fstream>
 
 #include "common/files.h"
-#include "storage/cell_recovery.h"
-#include "tests/storage/store_fixture.h"
+#include "storage/cell_verification.h"
+#include "tests/storage/database_fixture.h"
 
 namespace twinstore {
 namespace {
 
-// The parameter is the number of deleted volumes. Their range tombstones are a property of the table, so with
-// many the properties block begins before the first read of RocksDB's.
-class TableTailDamageTest : public testing::TestWithParam<int> {
+// The parameter is the key of the only cell, which is in a table or in an outcome file.
+class TableTailDamageTest : public DatabaseFixture, public testing::WithParamInterface<const char*> {
  protected:
   void SetUp() override {
-    ASSERT_TRUE(database_.open(CellOpenMode::kCreate));
-    std::vector<CellMutation> mutations = {StoreBatch{
-        .space = {1, 0}, .cells = std::make_shared<CellMap>(CellMap{{"key", "value"}}), .header = "header"}};
-    for (int index = 0; index < GetParam(); ++index)
-      mutations.emplace_back(VolumeRemoval{VolumeId(2 + index)});
-    ASSERT_TRUE(database_.write(mutations));
-    ASSERT_TRUE(database_.flush());
+    DatabaseFixture::SetUp();
+    write_cells(kSpace, {{GetParam(), "value"}});
+    flush_cells();
+    id_ = database_.get_generations().find_generation(kSpace)->get_id();
     database_.close();
-    path_ = find_files(database_.get_directory(), ".sst").at(0);
+    path_ = find_files(directory_.get_path(), ".sst").at(0);
     table_ = read_file(path_).value();
   }
 
@@ -32,19 +28,13 @@ class TableTailDamageTest : public testing::TestWithParam<int> {
     std::string damaged = table_;
     damaged[offset] ^= static_cast<char>(1 << bit);
     std::ofstream(path_) << damaged;
-    Result<> result = database_.open(CellOpenMode::kReadOnly);
-    if (result) result = check_cells(database_, {.verify_checksums = true});
-    database_.close();
-    return result;
+    const auto generation = std::make_shared<Generation>(database_.get_context(), id_);
+    return generation->load(CellOpenMode::kReadOnly, nullptr).and_then([&] {
+      return verify_generation(database_, *generation);
+    });
   }
 
-  TemporaryDirectory directory_;
-  Disk disk_{directory_.get_path(), DiskMode::kModelledSsd, false};
-  CellDatabase database_{disk_,
-                         directory_.get_path() / "cells",
-                         {.pool = std::make_shared<ThreadPool>(),
-                          .block_cache = create_block_cache(0),
-                          .on_background_error = [](const Error&) {}}};
+  GenerationId id_;
   std::filesystem::path path_;
   std::string table_;
 };
@@ -60,7 +50,8 @@ TEST_P(TableTailDamageTest, EveryBitFlipIsReportedAsAnError) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(RemovedVolumeCount, TableTailDamageTest, testing::Values(0, 200));
+INSTANTIATE_TEST_SUITE_P(Keys, TableTailDamageTest, testing::Values("key", "\1key"),
+                         [](const auto& info) { return info.index == 0 ? "Table" : "OutcomeFile"; });
 
 }  // namespace
 }  // namespace twinstore

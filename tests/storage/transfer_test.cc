@@ -107,16 +107,16 @@ TEST_F(TransferTest, LaterFlushesDoNotRewriteIngestedTables) {
     return std::filesystem::file_size(path, error) < 100'000 || error;
   });
   ASSERT_GE(tables.size(), 2);
-  // Flushes that span the target's keys, until a compaction has deleted the first one's table.
-  const auto write_around_target = [this] {
+  // Small flushes that span the target's keys, until a compaction has deleted the first one's table.
+  const auto write_to_target = [this] {
     get_store().write({.space = kTarget, .cells = std::make_shared<CellMap>(CellMap{{"00000", "new"}})},
                       [] {});
-    write_cells(kTarget.volume + 1, {{"key", "value"}});
+    wait_for_task([this](Task done) { get_store().flush(kTarget.volume, std::move(done)); });
   };
-  write_around_target();
+  write_to_target();
   for (const auto flushed = find_files(get_disk_path("cells"), ".sst").back();
        std::filesystem::exists(flushed);)
-    write_around_target();
+    write_to_target();
   for (const auto& path : tables) EXPECT_TRUE(std::filesystem::exists(path)) << path;
 }
 
@@ -205,6 +205,20 @@ TEST_F(TransferTest, DamagedChunkAndItsSuccessorsAreInvalid) {
   ingest_chunks(export_chunks({.space = kSource, .start_key = resume_key, .max_bytes = kChunkBytes}));
   EXPECT_TRUE(scan_cells({.space = kTarget}) == cells_);
   EXPECT_EQ(get_store().get_health().error, std::nullopt);
+}
+
+TEST_F(TransferTest, ChunkThatDoesNotFitIsInvalidAndFailsNothing) {
+  write_mixed_cells();
+  const auto chunks = export_chunks();
+  set_faults({.capacity_bytes = get_store().get_health().used_bytes + 8'000'000});
+  const auto results = ingest_chunks(chunks);
+  EXPECT_FALSE(results.back().is_valid);
+  EXPECT_EQ(get_store().get_health().error, std::nullopt);
+  set_faults({});
+  wait_until([this] { return get_store().get_health().capacity_bytes > 100'000'000; });
+  ingest_chunks(
+      export_chunks({.space = kSource, .start_key = find_durable_key(results), .max_bytes = kChunkBytes}));
+  EXPECT_TRUE(scan_cells({.space = kTarget}) == cells_);
 }
 
 TEST_F(TransferTest, EmptyChunkMakesTheBufferedOnesDurable) {

@@ -1,4 +1,4 @@
-// One read returns wrong bytes while cells are opened or replaced.
+// One read returns wrong bytes while cells are opened.
 
 #include <dlfcn.h>
 #include <gmock/gmock.h>
@@ -9,8 +9,7 @@
 #include <climits>
 
 #include "common/files.h"
-#include "storage/cell_recovery.h"
-#include "tests/storage/store_fixture.h"
+#include "tests/storage/database_fixture.h"
 
 namespace {
 
@@ -50,31 +49,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The parameter tells whether an earlier replacement was interrupted after it had copied volume 1.
-class TransientReadTest : public testing::TestWithParam<bool> {
+class TransientReadTest : public DatabaseFixture {
  protected:
-  // Volume 2 has permanent damage.
-  void SetUp() override {
-    Disk disk(original_.get_path(), DiskMode::kModelledSsd, false);
-    CellDatabase database(disk, original_.get_path() / "cells", options_);
-    ASSERT_TRUE(database.open(CellOpenMode::kCreate));
-    for (const VolumeId volume : {1, 2, 3}) {
-      const CellMutation batch = StoreBatch{.space = {volume, 0},
-                                            .cells = std::make_shared<CellMap>(create_cells(volume)),
-                                            .header = "header",
-                                            .applied_index = 1};
-      ASSERT_TRUE(database.write({&batch, 1}));
-    }
-    ASSERT_TRUE(database.flush());
-    const std::vector<fs::path> value_paths = find_files(database.get_directory(), ".values");
-    flip_bit(value_paths.at(1), 0);
-    if (!GetParam()) return;
-    CellDatabase replacement(disk, original_.get_path() / "cells.new", options_);
-    ASSERT_TRUE(replacement.open(CellOpenMode::kCreate));
-    ASSERT_TRUE(copy_volume(database, 1, replacement));
-    ASSERT_TRUE(write_file_atomically(original_.get_path() / "cells/INCOMPLETE", ""));
-    fs::remove(value_paths.at(0));
-  }
   void TearDown() override {
     remaining_read_count = -1;
     flipped_offset = SSIZE_MAX;
@@ -89,91 +65,66 @@ class TransientReadTest : public testing::TestWithParam<bool> {
     return cells;
   }
 
-  // Repeats the replacement after an error, as the next open of the disk does.
-  void replace_cells(Disk& disk) {
-    // No volume is listed, as after the loss of the log.
-    const auto replace = [&] {
-      return replace_damaged_cells(disk, options_, {}, disk.get_directory() / "q");
-    };
-    if (replace()) return;
-    ASSERT_TRUE(resolve_cell_replacement(disk));
-    const Result<> result = replace();
-    ASSERT_TRUE(result) << result.error().message;
+  void write_volumes(VolumeId count) {
+    for (VolumeId volume = 1; volume <= count; ++volume) {
+      write_cells({volume, 0}, create_cells(volume));
+      flush_cells(volume);
+    }
   }
 
-  std::set<VolumeId> list_intact_volumes(Disk& disk) {
-    CellDatabase database(disk, disk.get_directory() / "cells", options_);
-    TWINSTORE_CHECK(database.open(CellOpenMode::kReadOnly).has_value());
+  static std::set<VolumeId> list_intact_volumes(CellDatabase& database) {
     std::set<VolumeId> volumes;
-    const VolumeHeaders headers = database.read_headers().value();
-    for (const auto& [volume, header] : headers) {
-      const CellPage page = database.scan({.space = {volume, 0}, .max_bytes = SIZE_MAX}, nullptr).value();
-      if (header.header == "header" && CellMap(page.cells.begin(), page.cells.end()) == create_cells(volume))
+    for (const auto& [volume, header] : database.get_headers()) {
+      const CellPage page = database.scan({.space = {volume, 0}}, nullptr).value();
+      if (header->header == "header" && CellMap(page.cells.begin(), page.cells.end()) == create_cells(volume))
         volumes.insert(volume);
     }
     return volumes;
   }
 
-  TemporaryDirectory original_;
-  const CellDatabaseOptions options_{.pool = std::make_shared<ThreadPool>(),
-                                     .block_cache = create_block_cache(0),
-                                     .on_background_error = [](const Error&) {}};
-};
-
-TEST_P(TransientReadTest, BitFlipInAnyOneReadLeavesNoIntactVolumeInTheQuarantine) {
-  int read_index = 0;
-  for (bool is_flipped = true; is_flipped; ++read_index) {
-    SCOPED_TRACE(fmt::format("read_index {}", read_index));
-    const TemporaryDirectory directory;
-    fs::copy(original_.get_path(), directory.get_path(), fs::copy_options::recursive);
-    Disk disk(directory.get_path(), DiskMode::kModelledSsd, false);
-    remaining_read_count = read_index;
-    ASSERT_NO_FATAL_FAILURE(replace_cells(disk));
-    is_flipped = remaining_read_count.exchange(-1) < 0;
-    EXPECT_THAT(list_intact_volumes(disk), testing::ElementsAre(1, 3));
-  }
-  EXPECT_GT(read_index, 20);
-}
-
-class TransientManifestReadTest : public TransientReadTest {
- protected:
-  void SetUp() override {}
-
-  // Flushes until the MANIFEST has `min_manifest_size` bytes. Then flips a bit in each read in turn, at
-  // `header_offset` in the record of the first flush.
-  void expect_flushes_survive_bit_flips(ssize_t header_offset, uint64_t min_manifest_size) {
-    const TemporaryDirectory original;
-    CellChecks checks;
-    {
-      Disk disk(original.get_path(), DiskMode::kModelledSsd, false);
-      CellDatabase database(disk, original.get_path() / "cells", options_);
-      ASSERT_TRUE(database.open(CellOpenMode::kCreate));
-      flipped_offset = static_cast<ssize_t>(database.find_manifest().value().size) + header_offset;
-      CellMutation batch = StoreBatch{
-          .space = {1, 0}, .cells = std::make_shared<CellMap>(create_cells(1)), .header = "header"};
-      do {
-        ASSERT_TRUE(database.write({&batch, 1}));
-        checks.min_sequence = database.flush().value();
-        batch = StoreBatch{.space = {1, 0}, .header = "header"};
-      } while (database.find_manifest().value().size < min_manifest_size);
-    }
+  // Opens a copy of the disk with a bit flip in each read in turn, and again after an error. Returns the
+  // number of reads.
+  int expect_intact_despite_bit_flips(const std::set<VolumeId>& expected_volumes, CellChecks checks) {
+    database_.close();
     int read_index = 0;
     for (bool is_flipped = true; is_flipped; ++read_index) {
       SCOPED_TRACE(fmt::format("read_index {}", read_index));
       const TemporaryDirectory directory;
-      fs::copy(original.get_path(), directory.get_path(), fs::copy_options::recursive);
+      fs::copy(directory_.get_path(), directory.get_path(), fs::copy_options::recursive);
       Disk disk(directory.get_path(), DiskMode::kModelledSsd, false);
-      CellDatabase database(disk, directory.get_path() / "cells", options_);
-
+      CellDatabase database(disk, directory.get_path() / "cells",
+                            {.pool = options_.pool, .block_cache = create_block_cache(0)});
       remaining_read_count = read_index;
-      const bool is_open = open_cells(database, CellOpenMode::kExisting, checks).has_value();
+      const bool is_open = open_database(database, checks).has_value();
       is_flipped = remaining_read_count.exchange(-1) < 0;
-      if (!is_open) ASSERT_TRUE(open_cells(database, CellOpenMode::kExisting, checks));
-      EXPECT_EQ(database.get_sequence(), checks.min_sequence);
-      database.close();
-      EXPECT_THAT(list_intact_volumes(disk), testing::ElementsAre(1));
+      EXPECT_TRUE(is_open || open_database(database, checks));
+      EXPECT_EQ(list_intact_volumes(database), expected_volumes);
     }
-    EXPECT_GT(read_index, 4);
+    return read_index;
+  }
+};
+
+TEST_F(TransientReadTest, BitFlipInAnyOneReadLeavesNoIntactVolumeInTheQuarantine) {
+  write_volumes(3);
+  flip_bit(find_files(directory_.get_path(), ".values").at(1), 0);
+  EXPECT_GT(expect_intact_despite_bit_flips({1, 3}, {.verify_checksums = true}), 20);
+}
+
+class TransientManifestReadTest : public TransientReadTest {
+ protected:
+  // Flushes until the MANIFEST has `min_manifest_size` bytes. Then flips a bit in each read in turn, at
+  // `header_offset` in the record of the second flush.
+  void expect_flushes_survive_bit_flips(ssize_t header_offset, uint64_t min_manifest_size) {
+    write_cells({1, 0}, {{"0", "replaced"}});
+    flush_cells(1);
+    TableSet& tables = *database_.get_generations().find_generation({1, 0})->get_view()->tables;
+    flipped_offset = static_cast<ssize_t>(tables.find_manifest().value().size) + header_offset;
+    write_volumes(1);
+    while (tables.find_manifest().value().size < min_manifest_size) {
+      write_cells({1, 0}, {{std::string(10'000, 'k'), std::nullopt}});
+      flush_cells(1);
+    }
+    EXPECT_GT(expect_intact_despite_bit_flips({1}, {}), 4);
   }
 };
 
@@ -195,55 +146,36 @@ class UnstableBlockTest : public TransientReadTest {
  protected:
   // Each volume has one table.
   void SetUp() override {
-    ASSERT_TRUE(database_.open(CellOpenMode::kCreate));
-    for (const VolumeId volume : {1, 2}) {
-      const CellMutation batch = StoreBatch{
-          .space = {volume, 0}, .cells = std::make_shared<CellMap>(create_cells(volume)), .header = "header"};
-      ASSERT_TRUE(database_.write({&batch, 1}));
-      ASSERT_TRUE(database_.flush());
-    }
-    database_.close();
-    ASSERT_EQ(stat(find_files(database_.get_directory(), ".sst").at(1).c_str(), &table_), 0);
+    TransientReadTest::SetUp();
+    write_volumes(2);
+    ASSERT_EQ(stat(find_files(directory_.get_path(), ".sst").at(1).c_str(), &table_), 0);
   }
 
-  // Returns the error of an open while that range of volume 2's table is unstable.
-  Error open_unstable_cells(off_t offset, off_t size) {
+  // Returns the damaged volumes of an open while that range of volume 2's table is unstable.
+  Result<std::set<VolumeId>> open_unstable_cells(off_t offset, off_t size) {
     unstable_offset = offset;
     unstable_end = offset + size;
     unstable_inode = table_.st_ino;
-    const auto opened = open_cells(database_, CellOpenMode::kExisting, {.verify_checksums = true});
-    database_.close();
-    TWINSTORE_CHECK(!opened);
-    return opened.error();
+    return open_database(database_, {.verify_checksums = true});
   }
 
-  Disk disk_{original_.get_path(), DiskMode::kModelledSsd, false};
-  CellDatabase database_{disk_, original_.get_path() / "cells", options_};
   struct stat table_{};
 };
 
 TEST_F(UnstableBlockTest, BlockWithOtherWrongBytesInEachReadIsDamage) {
-  const Error error = open_unstable_cells(12000, 1);
-  EXPECT_EQ(error.code, ErrorCode::kDataLoss) << error.message;
-  ASSERT_NO_FATAL_FAILURE(replace_cells(disk_));
-  unstable_inode = 0;
-  EXPECT_THAT(list_intact_volumes(disk_), testing::ElementsAre(1));
+  EXPECT_THAT(open_unstable_cells(12000, 1).value(), testing::ElementsAre(2));
+  EXPECT_THAT(list_intact_volumes(database_), testing::ElementsAre(1));
 }
 
 TEST_F(UnstableBlockTest, SectorWithABlocksTrailerIsDamage) {
-  const Error error = open_unstable_cells(5000, 4096);
-  EXPECT_EQ(error.code, ErrorCode::kDataLoss) << error.message;
+  EXPECT_THAT(open_unstable_cells(5000, 4096).value(), testing::ElementsAre(2));
 }
 
-// Known issue S36: the error names the footer's version as it was read.
-TEST_F(UnstableBlockTest, UnstableFooterIsExpectedToPreventTheRepair) {
+TEST_F(UnstableBlockTest, UnstableFooterIsDamage) {
   constexpr off_t kVersionAndMagicBytes = 12;
-  const Error error = open_unstable_cells(table_.st_size - kVersionAndMagicBytes, 4);
-  ASSERT_EQ(error.code, ErrorCode::kUnavailable) << "the bug is fixed: require kDataLoss";
-  GTEST_SKIP() << "expected failure: " << error.message;
+  EXPECT_THAT(open_unstable_cells(table_.st_size - kVersionAndMagicBytes, 4).value(),
+              testing::ElementsAre(2));
 }
-
-INSTANTIATE_TEST_SUITE_P(IsResumed, TransientReadTest, testing::Bool());
 
 }  // namespace
 }  // namespace twinstore

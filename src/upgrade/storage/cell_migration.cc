@@ -2,75 +2,113 @@
 
 #include <spdlog/spdlog.h>
 
-#include "storage/cell_iterator.h"
+#include <algorithm>
+
+#include "storage/cell_batch.h"
+#include "storage/generation_set.h"
+#include "upgrade/storage/shared_database.h"
 
 namespace twinstore {
 namespace {
 
-// Other writes wait while this many bytes are moved.
-constexpr size_t kStepBytes = size_t{1} << 20;
-// The share of the capacity that the migration leaves free, unless it moves less than that.
-constexpr uint64_t kMinFreePercent = 15;
+// Other writes wait while a step's rows are compared with the generation's own.
+constexpr uint64_t kMaxStepBytes = uint64_t{4} << 20;
+constexpr uint64_t kMinStepBytes = uint64_t{64} << 10;
+// A step takes at most this fraction of the room.
+constexpr uint64_t kRoomBytesPerStepByte = 4;
 
-EncodedKeyRange get_all_cells() { return get_prefix_range({kCellKeyTag}); }
+using Rows = std::map<std::string, CellValue, std::less<>>;
+
+// Keeps the rows that the generation has not written since the upgrade. Its deletions, which were stored as
+// kLastingDeletion, become ordinary ones.
+Result<> remove_overwritten_rows(GenerationView view, const EncodedKeyRange& range, Rows& rows) {
+  view.base.reset();
+  MergingCursor own(view.create_cursors(range, nullptr), true);
+  for (; own.is_valid(); own.advance()) {
+    const std::string key(own.get_row().key);
+    if (own.get_row().value || is_expiring_row(key)) {
+      rows.erase(key);
+    } else {
+      rows[key] = std::nullopt;
+    }
+  }
+  return own.get_status();
+}
+
+// Format 2 has large values among its rows. They go to a value file, and gain rows in the value index.
+Result<> move_large_values(CellBatch batch, Rows& rows) {
+  CellMap cells;
+  for (auto& [key, value] : rows) {
+    const std::string_view cell_key = std::string_view(key).substr(1);
+    if (key[0] == kCellKeyTag && value && is_large_value(cell_key, *value) &&
+        !find_reference(cell_key, *value))
+      cells.emplace(cell_key, std::move(value));
+  }
+  const auto run = batch.build_run(cells);
+  TWINSTORE_TRY_IO(run);
+  for (const auto cursor = (*run)->create_cursor(get_data_range()); cursor->is_valid(); cursor->advance())
+    rows[std::string(cursor->get_row().key)] = cursor->get_value();
+  return {};
+}
 
 }  // namespace
 
-Result<bool> CellMigration::advance_migration(DiskSpace space) {
-  if (database_.is_migrated()) return false;
-  if (Result<bool> has_measured = measure_next_volume(); has_measured.value_or(true)) return has_measured;
-  if (next_key_ && !is_search_finished_) return move_next_values().map([] { return true; });
-  const Result<bool> has_room = database_.has_room_to_compact(0);
-  TWINSTORE_TRY_IO(has_room);
-  const uint64_t blob_bytes = database_.measure_live_blobs();
-  if (!next_key_ && blob_bytes != 0) {
-    // Blob files are shared by all volumes, so hardly any is freed before the last value has moved.
-    const uint64_t margin_bytes = (space.used_bytes + space.free_bytes) / 100 * kMinFreePercent;
-    const uint64_t required_bytes = blob_bytes + std::min(blob_bytes, margin_bytes);
-    if (space.free_bytes < required_bytes) {
-      if (std::exchange(has_lacked_space_, true)) return false;
-      spdlog::warn("{} keeps its large values in the files of disk format 2 until it has {} free bytes",
-                   database_.get_directory(), required_bytes);
-      // Format 2 did not count deletions, so many of the blobs may be dead.
-      if (*has_room) TWINSTORE_TRY_IO(database_.compact_range(get_all_cells()));
-      return false;
-    }
-    next_key_ = get_all_cells().start;
-    return true;
+Result<CellMigration::Progress> CellMigration::advance_migration() {
+  const std::shared_ptr<SharedDatabase> shared = database_.get_shared_database();
+  if (!shared) return Progress::kFinished;
+  CellContext& context = database_.get_context();
+  const Result<bool> is_needed = shared->free_unneeded_files();
+  TWINSTORE_TRY_IO(database_.check_result(is_needed));
+  if (!*is_needed) {
+    TWINSTORE_TRY_IO(database_.get_generations().release_shared_database());
+    shared->close();
+    TWINSTORE_TRY_IO(delete_shared_files(context));
+    spdlog::info("{} is migrated: each volume has its own files", context.directory);
+    return Progress::kFinished;
   }
-  if (!*has_room) return false;
-  if (Result<bool> is_finished = database_.finish_migration(); !is_finished.value_or(false))
-    return is_finished;
-  spdlog::info("{} is migrated from disk format 2", database_.get_directory());
-  return false;
+  const Generations generations = database_.get_generations().list_generations();
+  const auto next = std::ranges::find_if(
+      generations, [](const auto& generation) { return generation->get_view()->base != nullptr; });
+  // Snapshots still read the old files, or the moved rows would stall writes.
+  if (next == generations.end() || database_.get_compaction_debt() > 0.5) return Progress::kWaiting;
+  const uint64_t step_bytes =
+      std::min(kMaxStepBytes, context.budget.get_room(SpaceUse::kGrowth) / kRoomBytesPerStepByte);
+  if (step_bytes < kMinStepBytes) {
+    if (!std::exchange(has_lacked_room_, true))
+      spdlog::warn("the migration of {} waits for free space; the disk serves meanwhile", context.directory);
+    return Progress::kWaiting;
+  }
+  return move_rows(**next, *shared, step_bytes).map([] { return Progress::kAdvanced; });
 }
 
-Result<bool> CellMigration::measure_next_volume() {
-  if (!unmeasured_volumes_) {
-    const auto headers = database_.read_headers();
-    TWINSTORE_TRY_IO(database_.check_result(headers));
-    unmeasured_volumes_.emplace();
-    for (const auto& [volume, header] : *headers) unmeasured_volumes_->push_back(volume);
-  }
-  if (unmeasured_volumes_->empty() || database_.measure_live_blobs() == 0) return false;
-  TWINSTORE_TRY_IO(database_.measure_blobs(unmeasured_volumes_->back()));
-  unmeasured_volumes_->pop_back();
-  return true;
-}
-
-Result<> CellMigration::move_next_values() {
-  std::vector<std::string> keys;
+Result<> CellMigration::move_rows(Generation& generation, SharedDatabase& shared, uint64_t max_bytes) {
+  const CellSpace space = generation.get_id().space;
+  const std::shared_ptr<const BaseRows> base = generation.get_view()->base;
+  EncodedKeyRange range{base->get_start_key(), get_data_range().end};
+  Rows rows;
+  std::shared_ptr<const BaseRows> next_base;
   {
-    CellIterator iterator = database_.create_iterator({next_key_.value(), get_all_cells().end});
-    for (size_t bytes = 0; iterator.is_valid() && bytes < kStepBytes; iterator.advance()) {
-      bytes += iterator.get_key().size() + iterator.get_value().size();
-      if (iterator.get_value().size() >= kMinLargeValueBytes) keys.emplace_back(iterator.get_key());
+    const std::unique_ptr<RowCursor> cursor = base->create_cursor(range);
+    for (uint64_t bytes = 0; cursor->is_valid() && bytes < max_bytes; cursor->advance()) {
+      const Row& row = cursor->get_row();
+      bytes += row.key.size() + row.value.value_or("").size();
+      if (row.value) rows.emplace_hint(rows.end(), row.key, *row.value);
     }
-    TWINSTORE_TRY_IO(database_.check_status(iterator.get_status()));
-    is_search_finished_ = !iterator.is_valid();
-    if (iterator.is_valid()) next_key_ = iterator.get_key();
+    TWINSTORE_TRY_IO(database_.check_result(cursor->get_status()));
+    if (cursor->is_valid()) next_base = shared.create_base(space, range.end = cursor->get_row().key);
   }
-  return keys.empty() ? Result<>() : database_.rewrite_cells(keys);
+  TWINSTORE_TRY_IO(database_.check_result(shared.record_moved_blobs(space, range)));
+  TWINSTORE_TRY_IO(database_.run_between_writes([&]() -> Result<> {
+    if (database_.get_generations().is_dropped(generation)) return {};
+    TWINSTORE_TRY_IO(database_.check_result(remove_overwritten_rows(*generation.get_view(), range, rows)));
+    TWINSTORE_TRY_IO(move_large_values({database_.get_context(), database_.get_values(), space}, rows));
+    const auto run = std::make_shared<SortedRun>(database_.get_context().run_bytes, rows.size(), 0);
+    for (const auto& [key, value] : rows) run->add_row(key[0], std::string_view(key).substr(1), value);
+    run->finish();
+    generation.move_base_rows(run, std::move(next_base));
+    return {};
+  }));
+  return database_.flush_generation(generation);
 }
 
 }  // namespace twinstore

@@ -4,33 +4,23 @@
 
 namespace twinstore {
 
-struct DiskSpace {
-  uint64_t used_bytes = 0;
-  uint64_t free_bytes = 0;
-};
-
-// Converts the cells of disk format 2 while the disk serves. It moves the large values from RocksDB's blob
-// files to value files, and then compacts all tables, which deletes the blob files and splits the tables
-// by volume. After a crash it starts again, and skips what it has moved. Not thread-safe.
+// Moves the cells of disk formats 2 to 4 from the SharedDatabase into their generations' files while the disk
+// serves. It goes in key order and frees the old files behind it, so it needs room for a few tables only.
+// Each step is one atomic flush, which records where the next one starts. Not thread-safe.
 class CellMigration {
  public:
+  enum class Progress : uint8_t { kAdvanced, kWaiting, kFinished };
+
   explicit CellMigration(CellDatabase& database) : database_(database) {}
 
-  // Performs one step, and returns whether another can follow at once. Blocks.
-  Result<bool> advance_migration(DiskSpace space);
+  // Performs one step. Blocks.
+  Result<Progress> advance_migration();
 
  private:
-  // Returns false once all are measured.
-  Result<bool> measure_next_volume();
-  Result<> move_next_values();
+  Result<> move_rows(Generation& generation, SharedDatabase& shared, uint64_t max_bytes);
 
   CellDatabase& database_;
-  // The volumes whose share of the blob files is not known yet. Empty before they are listed.
-  std::optional<std::vector<VolumeId>> unmeasured_volumes_;
-  // Where the search for large values continues. Empty before it starts.
-  std::optional<std::string> next_key_;
-  bool is_search_finished_ = false;
-  bool has_lacked_space_ = false;
+  bool has_lacked_room_ = false;
 };
 
 }  // namespace twinstore
