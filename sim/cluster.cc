@@ -36,13 +36,15 @@ Topology make_topology(const ClusterOptions& options) {
       }
     }
   }
-  for (PeerId id = kFirstControllerId; id <= kWitness; ++id) {
+  for (PeerId id = kFirstControllerId; id < kWitness + options.witness_count + options.spare_witness_count;
+       ++id) {
     ControllerSpec& controller = topology.controllers.emplace_back();
     const uint32_t index = id - kFirstControllerId;
     controller.id = id;
-    controller.site = index / 2;
-    controller.name =
-        id == kWitness ? "witness" : fmt::format("{}-c{}", topology.site_names[index / 2], index);
+    controller.site = std::min(index / 2, kWitnessSite);
+    if (id < kWitness) controller.name = fmt::format("{}-c{}", topology.site_names[index / 2], index);
+    if (id >= kWitness)
+      controller.name = id == kWitness ? "witness" : fmt::format("witness-{}", id - kWitness + 1);
     controller.peer_address = controller.name + ":7000";
   }
   return topology;
@@ -59,8 +61,11 @@ class Cluster::Host : public DiskOpener, public PeerHandler {
       : cluster_(cluster), machine_(machine), transport_(cluster.network_.add_machine(machine)) {}
 
   void start() {
-    const Topology& topology = cluster_.topology_;
     const PeerId id = machine_.get_id();
+    Topology topology = cluster_.topology_;
+    std::erase_if(topology.controllers, [&](const ControllerSpec& spec) {
+      return spec.id >= kWitness + cluster_.options_.witness_count && spec.id != id;
+    });
     machine_.start_process();
     for (const ControllerSpec& spec : topology.controllers)
       transport_.set_peer_address(spec.id, spec.peer_address);
@@ -140,7 +145,8 @@ Cluster::Cluster(ClusterOptions options)
     if (is_controller(process->id)) controllers.push_back(&machine);
     if (!is_controller(process->id) && options_.cpu) machine.set_cpu_costs(*options_.cpu);
   }
-  metadata_ = std::make_unique<MetadataCluster>(world_, network_, controllers);
+  metadata_ = std::make_unique<MetadataCluster>(world_, network_, controllers,
+                                                controllers.size() - options_.spare_witness_count);
   checker_ = std::make_unique<InvariantChecker>(world_, get_map(), disks_);
   for (const NodeSpec& node : topology_.nodes) {
     for (const DiskSpec& disk : node.disks) {

@@ -21,7 +21,7 @@ namespace twinstore::sim {
 inline constexpr std::string_view kAdminToken = "simulated-admin-token";
 inline constexpr SiteId kNorth = 0;
 inline constexpr SiteId kSouth = 1;
-// Controllers 0 and 1 are in the north, 2 and 3 in the south.
+// Controllers 0 and 1 are in the north, 2 and 3 in the south. Further witnesses follow this one.
 inline constexpr PeerId kWitness = kFirstControllerId + 4;
 
 struct ClusterOptions {
@@ -31,6 +31,9 @@ struct ClusterOptions {
   // The nodes of a site are dealt to its groups in turn.
   uint32_t groups_per_site = 3;
   uint32_t copies_per_site = 2;
+  uint32_t witness_count = 1;
+  // Witnesses after those, which run but are in neither the first map nor the other processes' files.
+  uint32_t spare_witness_count = 0;
   std::vector<KeyspaceSpec> keyspaces = {
       {"north", kNorth, 1}, {"south", kSouth, 1}, {"state", std::nullopt, 1}};
   ControlOptions control;
@@ -79,6 +82,9 @@ class Cluster {
   // Nodes first, then controllers.
   [[nodiscard]] std::vector<PeerId> list_peers(std::optional<SiteId> site = std::nullopt) const;
   [[nodiscard]] std::vector<PeerId> list_nodes(std::optional<SiteId> site = std::nullopt) const;
+
+  // Including the spare ones.
+  [[nodiscard]] std::vector<PeerId> list_witnesses() const { return list_peers(kWitnessSite); }
 
   // A client with an admin token, in an office near `site`. It contacts only `nodes`, or all if that is
   // empty. It is valid for the cluster's lifetime.

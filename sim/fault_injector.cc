@@ -112,6 +112,16 @@ std::vector<PeerId> FaultInjector::draw_peers() {
   }
 }
 
+std::vector<PeerId> FaultInjector::draw_witnesses() {
+  const std::vector<PeerId> witnesses = cluster_.list_witnesses();
+  // A draw would change what the seeds with one witness do.
+  if (witnesses.size() == 1) return witnesses;
+  std::set<PeerId> drawn;
+  for (int64_t count = random_.draw_integer(1, 3); count > 0; --count)
+    drawn.insert(random_.choose(witnesses));
+  return {drawn.begin(), drawn.end()};
+}
+
 std::vector<DiskId> FaultInjector::draw_disks() {
   const ClusterMap& map = cluster_.get_map();
   const wire::VolumeConfig& config =
@@ -149,7 +159,7 @@ void FaultInjector::black_out() {
   stop_peers(random_.draw_chance(0.5) ? cluster_.list_peers() : cluster_.list_nodes(), true);
 }
 
-void FaultInjector::lose_witness() { stop_peers({kWitness}, true); }
+void FaultInjector::lose_witness() { stop_peers(draw_witnesses(), true); }
 
 void FaultInjector::pause_processes() {
   const std::vector<PeerId> peers = draw_peers();
@@ -205,7 +215,14 @@ void FaultInjector::cut_link() {
                      .is_symmetric = random_.draw_chance(0.7),
                      .is_buffering = random_.draw_chance(0.5)};
   fault.loss_probability = fault.is_buffering ? 0 : 1;
-  if (random_.draw_chance(0.3)) fault.targets.push_back(kWitness);
+  if (random_.draw_chance(0.3)) std::ranges::copy(draw_witnesses(), std::back_inserter(fault.targets));
+  // Several witnesses may each be left with another site.
+  if (cluster_.list_witnesses().size() > 1 && random_.draw_chance(0.5)) {
+    add_network_fault("witness cut", {.sources = cluster_.list_peers(1 - site),
+                                      .targets = draw_witnesses(),
+                                      .is_symmetric = true,
+                                      .loss_probability = 1});
+  }
   add_network_fault("link cut", std::move(fault));
 }
 

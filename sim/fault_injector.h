@@ -41,6 +41,8 @@ class FaultInjector {
   void observe_redundancy();
 
   std::vector<PeerId> draw_peers();
+  // At least one.
+  std::vector<PeerId> draw_witnesses();
   std::vector<DiskId> draw_disks();
   NetworkFault draw_network_scope();
   void add_network_fault(std::string_view name, NetworkFault fault);

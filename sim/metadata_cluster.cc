@@ -1,6 +1,10 @@
 #include "sim/metadata_cluster.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+
+#include "cluster/controller_votes.h"
 
 namespace twinstore::sim {
 namespace {
@@ -9,6 +13,7 @@ constexpr Duration kTickInterval = 50ms;
 constexpr Duration kElectionTimeout = 500ms;
 constexpr Duration kRequestTimeout = 1s;
 constexpr Duration kMaxCommitLatency = 8ms;
+constexpr Duration kVoterChangeInterval = 300ms;
 
 }  // namespace
 
@@ -22,13 +27,15 @@ class MetadataCluster::Member : public MetadataStore {
 
   void transfer_leadership(PeerId controller) override {
     cluster_.world_.schedule(kTickInterval, [this, controller] {
-      Member& target = *cluster_.members_.at(controller - kFirstControllerId);
+      Member& target = cluster_.get_member(controller);
       if (cluster_.leader_ != this || !cluster_.can_exchange(*this, target) || !cluster_.has_quorum(target))
         return;
       belief_expiry = cluster_.world_.now() + kTickInterval;
       cluster_.set_leader(&target);
     });
   }
+
+  [[nodiscard]] std::set<PeerId> list_voters() const override { return cluster_.voters_; }
 
   void load(Revision known, Completion<std::vector<wire::MapUpdate>> done) override {
     cluster_.submit<std::vector<wire::MapUpdate>>(
@@ -64,15 +71,19 @@ class MetadataCluster::Member : public MetadataStore {
   MetadataCluster& cluster_;
 };
 
-MetadataCluster::MetadataCluster(World& world, Network& network, const std::vector<Machine*>& machines)
+MetadataCluster::MetadataCluster(World& world, Network& network, const std::vector<Machine*>& machines,
+                                 size_t voter_count)
     : world_(world), network_(network) {
   for (Machine* machine : machines) members_.push_back(std::make_unique<Member>(*this, *machine));
+  for (size_t index = 0; index < voter_count; ++index) voters_.insert(machines[index]->get_id());
   world_.repeat(kTickInterval, [this] { tick(); });
 }
 
 MetadataCluster::~MetadataCluster() = default;
 
-MetadataStore& MetadataCluster::get_store(PeerId controller) {
+MetadataStore& MetadataCluster::get_store(PeerId controller) { return get_member(controller); }
+
+MetadataCluster::Member& MetadataCluster::get_member(PeerId controller) const {
   return *members_.at(controller - kFirstControllerId);
 }
 
@@ -83,10 +94,38 @@ bool MetadataCluster::can_exchange(const Member& first, const Member& second) co
          network_.is_connected(first.machine.get_id(), second.machine.get_id());
 }
 
-bool MetadataCluster::has_quorum(const Member& member) const {
-  const size_t vote_count =
-      std::ranges::count_if(members_, [&](const auto& other) { return can_exchange(member, *other); });
-  return 2 * vote_count > members_.size();
+bool MetadataCluster::has_quorum(const Member& member, const std::set<PeerId>& voters) const {
+  return voters.contains(member.machine.get_id()) &&
+         twinstore::has_quorum(voters, [&](PeerId voter) { return can_exchange(member, get_member(voter)); });
+}
+
+// In the order of plan_membership_step(), which tests/sim/membership_model_test.cc covers with the members'
+// logs.
+void MetadataCluster::change_voters() {
+  if (map_.get_revision() == 0 || world_.now() < next_change_time_) return;
+  const std::set<PeerId> intended = list_intended_voters(map_.get_settings());
+  std::vector<std::pair<int, PeerId>> changes;
+  for (const auto& member : members_) {
+    const PeerId id = member->machine.get_id();
+    const bool is_reachable = can_exchange(*leader_, *member);
+    if (voters_.contains(id) && !intended.contains(id)) changes.emplace_back(is_reachable ? 2 : 0, id);
+    if (!voters_.contains(id) && intended.contains(id) && is_reachable) changes.emplace_back(1, id);
+  }
+  if (changes.empty()) return;
+  const PeerId id = std::ranges::min(changes).second;
+  std::set<PeerId> voters = voters_;
+  if (voters.erase(id) == 0) voters.insert(id);
+  const auto next_leader = std::ranges::find_if(voters, [&](PeerId voter) {
+    return can_exchange(*leader_, get_member(voter)) && has_quorum(get_member(voter), voters);
+  });
+  if (next_leader == voters.end()) return;
+  if (!has_quorum(*leader_, voters)) {
+    leader_->belief_expiry = world_.now();
+    set_leader(&get_member(*next_leader));
+  }
+  world_.trace("etcd voters: {}", voters);
+  voters_ = std::move(voters);
+  next_change_time_ = world_.now() + kVoterChangeInterval;
 }
 
 void MetadataCluster::set_leader(Member* leader) {
@@ -102,7 +141,10 @@ void MetadataCluster::set_leader(Member* leader) {
 void MetadataCluster::force_election() { set_leader(nullptr); }
 
 void MetadataCluster::tick() {
-  if (leader_ != nullptr && leader_->is_leader() && has_quorum(*leader_)) return set_leader(leader_);
+  if (leader_ != nullptr && leader_->is_leader() && has_quorum(*leader_)) {
+    set_leader(leader_);
+    return change_voters();
+  }
   if (world_.now() < election_time_) return;
   std::vector<Member*> candidates;
   for (const auto& member : members_) {
@@ -114,8 +156,8 @@ void MetadataCluster::tick() {
 template <typename T>
 void MetadataCluster::submit(Member& member, std::function<Result<T>()> execute, Completion<T> done) {
   Random& random = world_.get_random();
-  const bool is_reachable =
-      leader_ != nullptr && leader_->is_leader() && can_exchange(member, *leader_) && has_quorum(*leader_);
+  const bool is_reachable = voters_.contains(member.machine.get_id()) && leader_ != nullptr &&
+                            leader_->is_leader() && can_exchange(member, *leader_) && has_quorum(*leader_);
   if (!is_reachable || random.draw_chance(timeout_probability_)) {
     // An entry that a leader has logged may commit long after the caller's timeout.
     if ((is_reachable || member.is_leader()) && random.draw_chance(0.5)) {
@@ -153,6 +195,7 @@ Result<> MetadataCluster::commit(const wire::MapUpdate& update) {
 void MetadataCluster::replace_map(const wire::MapUpdate& complete) {
   updates_.clear();
   static_cast<void>(apply_update(complete));
+  voters_ = list_intended_voters(map_.get_settings());
 }
 
 Result<> MetadataCluster::apply_update(const wire::MapUpdate& update) {

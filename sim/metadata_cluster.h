@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "cluster/cluster_map.h"
@@ -10,14 +11,16 @@
 namespace twinstore::sim {
 
 // A model of the etcd cluster, with one member on each controller's machine. A leader needs a majority
-// that is running and connected to it; a member needs a connection to the leader. A deposed leader
-// believes that it leads until its election timeout. The members never lose data.
+// of the voters that is running and connected to it; a member needs a connection to the leader. A deposed
+// leader believes that it leads until its election timeout. The members never lose data. The voters follow
+// the committed map, one at a time.
 class MetadataCluster {
  public:
   // Runs after each commit.
   using Observer = std::function<void(const wire::MapUpdate&)>;
 
-  MetadataCluster(World& world, Network& network, const std::vector<Machine*>& machines);
+  // The members of the first `voter_count` machines vote.
+  MetadataCluster(World& world, Network& network, const std::vector<Machine*>& machines, size_t voter_count);
   ~MetadataCluster();
 
   MetadataStore& get_store(PeerId controller);
@@ -25,6 +28,7 @@ class MetadataCluster {
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   // 0 during an election.
   [[nodiscard]] PeerId get_leader() const;
+  [[nodiscard]] const std::set<PeerId>& get_voters() const { return voters_; }
   void add_observer(Observer observer) { observers_.push_back(std::move(observer)); }
 
   // For observers: when the update was submitted, if it commits after its request timed out.
@@ -41,9 +45,12 @@ class MetadataCluster {
   class Member;
 
   void tick();
+  void change_voters();
   void set_leader(Member* leader);
   [[nodiscard]] bool can_exchange(const Member& first, const Member& second) const;
-  [[nodiscard]] bool has_quorum(const Member& member) const;
+  [[nodiscard]] Member& get_member(PeerId controller) const;
+  [[nodiscard]] bool has_quorum(const Member& member, const std::set<PeerId>& voters) const;
+  [[nodiscard]] bool has_quorum(const Member& member) const { return has_quorum(member, voters_); }
   // Runs `execute` at the request's linearization point, if it has one.
   template <typename T>
   void submit(Member& member, std::function<Result<T>()> execute, Completion<T> done);
@@ -55,6 +62,8 @@ class MetadataCluster {
   Network& network_;
   std::vector<std::unique_ptr<Member>> members_;
   std::vector<Observer> observers_;
+  std::set<PeerId> voters_;
+  Time next_change_time_{};
   Member* leader_ = nullptr;
   Time election_time_{};
   double timeout_probability_ = 0;

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "replication/lineage.h"
+#include "sim/controller_operator.h"
 #include "sim/exactly_once_workload.h"
 #include "sim/fault_injector.h"
 #include "sim/scenario.h"
@@ -106,6 +107,12 @@ void inject_lasting_fault(Cluster& cluster, Random& random) {
     cluster.cut_power(kWitness);
     cluster.cut_power(peers.front());
   }
+  // With three witnesses, any one of them may fail as well.
+  if (cluster.get_options().witness_count == 3 && kind != 6) {
+    TWINSTORE_PROBE("sim.lose_witness_and_site");
+    const PeerId leader = cluster.get_metadata().get_leader();
+    cluster.cut_power(leader >= kWitness ? leader : kWitness);
+  }
 }
 
 // No disk flushes while the volumes have more epochs than a pruned lineage has rows.
@@ -132,6 +139,8 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
     options.disk.drops_expired_cells = true;
   }
   if (seed >= kFirstSerialReadSeed && seed % 7 == 0) options.disk.read_service_time = 10ms;
+  if (seed >= kFirstWitnessSeed && seed % 3 == 0) options.witness_count = 3;
+  if (seed >= kFirstWitnessSeed && seed % 3 == 1) options.spare_witness_count = 3;
   Scenario scenario(options);
   Cluster& cluster = scenario.get_cluster();
   World& world = scenario.get_world();
@@ -145,9 +154,12 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   if (!has_only_exactly_once)
     workload.emplace(cluster, scenario.get_history(), draw_workload_options(random, has_exactly_once));
   FaultInjector injector(cluster, draw_fault_options(random));
+  std::optional<ControllerOperator> controller_operator;
+  if (options.spare_witness_count > 0) controller_operator.emplace(scenario);
   world.run_for(random.choose<Duration>({4s, 7s, 7s, 14s}));
   injector.stop();
   scenario.heal_cluster();
+  if (controller_operator) controller_operator->finish_changes();
   // Recovery starts under load.
   world.run_for(1s);
   if (workload) workload->stop();

@@ -9,6 +9,8 @@ namespace twinstore::sim {
 
 // This seed and the higher ones run the ExactlyOnceWorkload.
 inline constexpr uint64_t kFirstExactlyOnceSeed = 1'000'000;
+// From this seed, a third have three witnesses, and another third run the ControllerOperator.
+inline constexpr uint64_t kFirstWitnessSeed = 4'000'000;
 
 struct SeedResult {
   std::optional<std::string> violation;

@@ -42,6 +42,8 @@ class LabCluster {
   // Makes the destructor of a temporary lab keep the logs and configuration.
   void keep_logs() { keeps_logs_ = true; }
 
+  // See LabLayout::load_added_controllers().
+  Result<> load_added_controllers() { return layout_.load_added_controllers(); }
   // Does nothing if the process is running.
   Result<> start_process(const ProcessSpec& process);
   // Also accepts kLinkProcessName.

@@ -17,11 +17,13 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kManifestFileName = "lab.json";
 constexpr std::array<std::string_view, 2> kSiteNames = {"north", "south"};
-constexpr uint32_t kControllerCount = 5;
+
+// Those that the lab was created with.
+uint32_t count_controllers(const LabOptions& options) { return 4 + options.witness_count; }
 
 // The topology uses this many ports. Each has a second port, this much higher, for its link route.
 uint32_t count_topology_ports(const LabOptions& options) {
-  return 4 * options.nodes_per_site + 3 * kControllerCount;
+  return 4 * options.nodes_per_site + 3 * count_controllers(options);
 }
 
 std::string format_loopback_address(uint32_t port) { return fmt::format("127.0.0.1:{}", port); }
@@ -63,6 +65,8 @@ std::string format_topology(const LabLayout& layout) {
     for (const int number : {1, 2}) append_controller(fmt::format("{}-c{}", site, number), site);
   }
   append_controller(std::string(kWitnessSiteName), kWitnessSiteName);
+  for (uint32_t number = 2; number <= options.witness_count; ++number)
+    append_controller(fmt::format("{}-{}", kWitnessSiteName, number), kWitnessSiteName);
   if (options.volume_count > 0) {
     for (const std::string_view site : kSiteNames) {
       text += fmt::format("\n[[keyspaces]]\nname = {0:?}\nhome_site = {0:?}\nvolume_count = {1}\n", site,
@@ -71,6 +75,12 @@ std::string format_topology(const LabLayout& layout) {
     text += fmt::format("\n[[keyspaces]]\nname = \"state\"\nvolume_count = {}\n", options.volume_count);
   }
   return text;
+}
+
+Result<Topology> read_topology(const fs::path& directory) {
+  const fs::path path = directory / kTopologyFileName;
+  return read_file(path).and_then(
+      [&](const std::string& text) { return parse_topology(text, path.string()); });
 }
 
 Result<> route_through_link(const LabLayout& layout, const ProcessSpec& process) {
@@ -145,12 +155,27 @@ Result<LabLayout> LabLayout::load(const fs::path& directory) {
   }
   Result<LabManifest> manifest = read_file(directory / kManifestFileName).and_then(parse_lab_manifest);
   if (!manifest) return tl::unexpected(manifest.error());
-  const fs::path topology_path = directory / kTopologyFileName;
-  Result<Topology> topology = read_file(topology_path).and_then([&](const std::string& text) {
-    return parse_topology(text, topology_path.string());
-  });
+  Result<Topology> topology = read_topology(directory);
   if (!topology) return tl::unexpected(topology.error());
-  return LabLayout{fs::canonical(directory), *std::move(manifest), *std::move(topology)};
+  LabLayout layout{fs::canonical(directory), *std::move(manifest), *std::move(topology)};
+  return layout.load_added_controllers().map([&] { return std::move(layout); });
+}
+
+Result<> LabLayout::load_added_controllers() {
+  Result<Topology> extended = read_topology(directory / kCaDirectoryName);
+  // An operator may have moved the CA directory to a safer place.
+  if (!extended && extended.error().code == ErrorCode::kNotFound) return {};
+  if (!extended) return tl::unexpected(extended.error());
+  for (ControllerSpec& controller : extended->controllers) {
+    if (topology.find_controller(controller.name) != nullptr) continue;
+    controller.data_directory = directory / controller.name / controller.data_directory;
+    topology.controllers.push_back(std::move(controller));
+  }
+  return {};
+}
+
+Result<uint16_t> LabLayout::reserve_further_ports(uint32_t port_count) const {
+  return reserve_ports(port_count, directory / kManifestFileName);
 }
 
 Result<> LabLayout::save_manifest() const {
@@ -173,7 +198,8 @@ fs::path LabLayout::get_storage_directory() const {
 std::vector<LabRoute> LabLayout::list_routes() const {
   std::vector<LabRoute> routes;
   const auto add_route = [&](const ProcessSpec& process, const std::string& address, bool is_etcd_peer) {
-    if (manifest.options.bypass_link || process.site == kWitnessSite) return;
+    const bool is_added = process.id >= kFirstControllerId + count_controllers(manifest.options);
+    if (manifest.options.bypass_link || process.site == kWitnessSite || is_added) return;
     const uint16_t port = parse_address(address)->port;
     const uint16_t second_port = port + count_topology_ports(manifest.options);
     routes.push_back({.process = &process,

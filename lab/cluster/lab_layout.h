@@ -39,6 +39,11 @@ struct LabLayout {
   static Result<LabLayout> create(const std::filesystem::path& directory, const LabOptions& options);
   // Fails with kNotFound if `directory` holds no lab.
   static Result<LabLayout> load(const std::filesystem::path& directory);
+  // Appends the controllers that `twinstore controller add` and `move` have recorded since. Their traffic
+  // does not cross the link. Pointers to the topology's controllers become invalid.
+  [[nodiscard]] Result<> load_added_controllers();
+  // For an added process. Returns the first of `port_count` consecutive ports, which remove_data() releases.
+  [[nodiscard]] Result<uint16_t> reserve_further_ports(uint32_t port_count) const;
   [[nodiscard]] Result<> save_manifest() const;
   // Deletes the disks, the snapshots and etcd's data, and releases the ports. Logs and configuration stay.
   void remove_data() const;

@@ -29,6 +29,7 @@ void visit_options(Visitor visit) {
   visit(OptionInfo{"disk-groups", "Disk groups at each site"}, &LabOptions::disk_groups);
   visit(OptionInfo{"copies-per-site", "Copies of each volume at each site: 1 or 2"},
         &LabOptions::copies_per_site);
+  visit(OptionInfo{"witnesses", "Controllers outside both sites: 1 or 3"}, &LabOptions::witness_count);
   visit(OptionInfo{"preferred-site", "The site that wins a link cut between equals"},
         &LabOptions::preferred_site);
   visit(OptionInfo{"volumes", "Volumes in each of the three keyspaces; 0 chooses by disk count"},
@@ -97,6 +98,9 @@ Result<> validate_lab_options(const LabOptions& options) {
   check_range("link-loss-percent", options.link_loss_percent, 0, 100);
   check_range("pause-percent", options.pause_percent, 0, 90);
   if (options.link_mbit != 0) check_range("link-mbit", options.link_mbit, 0.01, 1e6);
+  if (options.witness_count != 1 && options.witness_count != 3)
+    return make_error(ErrorCode::kInvalidArgument, "--witnesses is {}; expected 1 or 3",
+                      options.witness_count);
   if (options.bypass_link && (options.link_mbit > 0 || options.link_rtt_ms > 0)) {
     return make_error(ErrorCode::kInvalidArgument, "--bypass-link excludes --link-mbit and --link-rtt-ms");
   }

@@ -19,6 +19,7 @@ struct LabOptions {
   uint32_t disks_per_node = 2;
   uint32_t disk_groups = 4;
   uint32_t copies_per_site = 2;
+  uint32_t witness_count = 1;
   std::string preferred_site = "north";
   uint32_t volume_count = 0;
   std::string disk_mode = "real";

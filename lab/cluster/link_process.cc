@@ -37,7 +37,8 @@ class DialerLocator {
  private:
   void list_controllers() {
     controllers_.clear();
-    for (const ControllerSpec& controller : layout_.topology.controllers) {
+    const LabLayout current = LabLayout::load(layout_.directory).value_or(layout_);
+    for (const ControllerSpec& controller : current.topology.controllers) {
       std::optional<ProcessGroup> group = ProcessGroup::find(layout_.get_pid_path(controller.name));
       if (group) controllers_.emplace_back(controller.site, *std::move(group));
     }
@@ -95,13 +96,14 @@ Result<> run_link_process(const std::filesystem::path& directory, pid_t owner_pi
   const Descriptor owner = open_pidfd(owner_pid);
   if (getppid() == owner_pid) wait_for_pidfd(owner, -1s);
   spdlog::warn("the lab's owner, process {}, has exited; destroying the lab", owner_pid);
-  for (const ProcessSpec* process : layout->topology.list_processes()) {
+  const LabLayout current = LabLayout::load(directory).value_or(*layout);
+  for (const ProcessSpec* process : current.topology.list_processes()) {
     if (const std::optional<ProcessGroup> group = ProcessGroup::find(layout->get_pid_path(process->name))) {
       group->signal_all(SIGKILL);
       std::ignore = group->wait_for_exit(10s);
     }
   }
-  layout->remove_data();
+  current.remove_data();
   return {};
 }
 

@@ -27,6 +27,7 @@ struct DrillDefinition {
 // Each drill has one file. To add one, declare it here and list it in drill_command.cc.
 DrillDefinition define_site_failover_drill();
 DrillDefinition define_small_sites_drill();
+DrillDefinition define_controller_loss_drill();
 DrillDefinition define_maintenance_drill();
 DrillDefinition define_chaos_drill();
 DrillDefinition define_rebuild_storm_drill();

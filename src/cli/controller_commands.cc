@@ -61,25 +61,29 @@ std::string_view get_site_name(const Topology& topology, SiteId site) {
   return site < topology.site_names.size() ? topology.site_names[site] : kWitnessSiteName;
 }
 
-void print_evidence(const Topology& topology, const wire::ControlReply& reply) {
+void print_evidence(const ProcessConfig& config, const wire::ControlReply& reply) {
+  const Topology& topology = config.topology;
   constexpr std::string_view kRow = "{:<20} {:<10} {:<14} {:>10} {:>10} {:>16}  {}\n";
   fmt::print(kRow, "CONTROLLER", "SITE", "MEMBER", "GENERATION", "LOG INDEX", "MAP REVISION", "WINNER");
   std::string reasons;
-  for (const ControllerSpec& controller : topology.controllers) {
-    const std::string_view site = get_site_name(topology, controller.site);
+  for (const wire::ControlReply::RosterEntry& controller : reply.roster()) {
+    const std::string_view site = get_site_name(topology, controller.site());
     const auto status =
-        std::ranges::find(reply.controllers(), controller.id, &wire::SupervisorStatus::controller);
+        std::ranges::find(reply.controllers(), controller.id(), &wire::SupervisorStatus::controller);
     if (status == reply.controllers().end()) {
-      fmt::print(kRow, controller.name, site, "unreachable", "-", "-", "-", "-");
+      fmt::print(kRow, controller.name(), site, "unreachable", "-", "-", "-", "-");
       continue;
     }
     const wire::SupervisorState& state = status->state();
-    fmt::print(kRow, controller.name, site, describe_member(*status), state.generation(),
+    fmt::print(kRow, controller.name(), site, describe_member(*status), state.generation(),
                status->applied_index() > 0 ? status->applied_index() : status->log_index(),
                state.map_revision(),
                state.has_winner_site() ? get_site_name(topology, state.winner_site()) : "-");
-    if (!status->reason().empty()) reasons += fmt::format("{}: {}\n", controller.name, status->reason());
+    if (!status->reason().empty()) reasons += fmt::format("{}: {}\n", controller.name(), status->reason());
   }
+  if (std::ranges::count(reply.roster(), config.get_process().id, &wire::ControlReply::RosterEntry::id) == 0)
+    reasons += fmt::format("{}: this controller is not in the cluster map; stop it if it was removed\n",
+                           config.name);
   fmt::print("\n{} nodes report. The highest map revision on a node is {}.\n{}", reply.reporting_node_count(),
              reply.highest_node_revision(), reasons);
 }
@@ -133,7 +137,7 @@ Result<int> run_control_command(const ControlCommand& command, const std::string
   const Result<wire::ControlReply> reply = send_control_request(get_data_directory(*config), request);
   if (!reply) return tl::unexpected(reply.error());
 
-  print_evidence(config->topology, *reply);
+  print_evidence(*config, *reply);
   std::fflush(stdout);
   if (!reply->refusal().empty()) return make_error(ErrorCode::kFailedPrecondition, "{}", reply->refusal());
   if (command.warning == nullptr) {
@@ -153,7 +157,7 @@ Result<int> run_control_command(const ControlCommand& command, const std::string
 }
 
 void add_controller_commands(CLI::App& app) {
-  CLI::App& group = get_command_group(app, "controller", "Run and repair controllers");
+  CLI::App& group = get_command_group(app, "controller", "Run, change and repair controllers");
   const auto config_file = std::make_shared<std::string>();
   const auto evidence_code = std::make_shared<std::string>();
   const auto is_dry_run = std::make_shared<bool>();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/controller_votes.h"
 #include "cluster/counter_service.h"
 #include "cluster/restore_history.h"
 #include "cluster/site_condition.h"
@@ -64,11 +65,44 @@ std::vector<std::string> list_names_in_state(const auto& rows, v1::ComponentStat
   return list_names(rows, [state](const auto& row) { return row.state() == state; });
 }
 
-void add_controller_findings(const StatusEvidence& evidence, v1::GetStatusResponse& status) {
+// Of a cluster with an active controller. The rows of `status` are in the order of the map's.
+void add_vote_findings(const ClusterMap& map, v1::GetStatusResponse& status) {
+  const wire::ClusterSettings& settings = map.get_settings();
+  const std::set<PeerId> intended_voters = list_intended_voters(settings);
+  std::vector<std::string> down;
+  std::vector<std::string> changing;
+  for (int index = 0; index < status.controllers_size(); ++index) {
+    const v1::ControllerStatus& controller = status.controllers(index);
+    const wire::NodeInfo& row = settings.controllers(index);
+    const bool should_vote = intended_voters.contains(row.id());
+    if (controller.is_voter() != should_vote || row.is_leaving() || row.successor() != 0)
+      changing.push_back(row.name());
+    const bool is_as_intended = controller.state() == v1::COMPONENT_STATE_UP ||
+                                (controller.state() == v1::COMPONENT_STATE_IMPAIRED && !should_vote);
+    if (!is_as_intended && !row.is_leaving()) down.push_back(row.name());
+  }
+  add_name_finding(status, "CONTROLLERS_DOWN", v1::HEALTH_DEGRADED, "Controllers unreachable or not voting",
+                   "Start them. `twinstore controller list` says why a running one does not vote.", down);
+  add_name_finding(status, "CONTROLLERS_CHANGING", v1::HEALTH_DEGRADED,
+                   "Controllers that have yet to get or give up their vote",
+                   "Start an added controller, and keep the others running until this ends.", changing);
+  if (!settings.has_quorum_pin()) return;
+  const std::string site = get_site_name(map, settings.quorum_pin().site());
+  add_finding(
+      status, "QUORUM_PINNED", v1::HEALTH_DEGRADED,
+      fmt::format("The controllers' quorum is pinned to site {}, so its loss would need an operator", site),
+      settings.quorum_pin().is_for_drain()
+          ? "Start the witnesses, or end the other site's drain."
+          : fmt::format("Once the witnesses run, run `twinstore site unpin-quorum {}`.", site))
+      .add_names(site);
+}
+
+void add_controller_findings(const ClusterMap& map, const StatusEvidence& evidence,
+                             v1::GetStatusResponse& status) {
   const auto& controllers = status.controllers();
   if (evidence.live_controllers.empty()) {
     add_finding(status, "NO_CONTROLLER", v1::HEALTH_UNKNOWN, "No controller answered",
-                "Start the controllers, or restore their network. If three are lost for good, follow the "
+                "Start the controllers, or restore their network. If a majority is lost for good, follow the "
                 "runbook, which uses `twinstore controller recover`.");
   } else if (evidence.active_controller == 0) {
     std::string message = "No controller can change the cluster map, so failover and repair have stopped";
@@ -76,7 +110,11 @@ void add_controller_findings(const StatusEvidence& evidence, v1::GetStatusRespon
         "Run `twinstore controller list` on a controller's machine. It says what each controller waits for.";
     const std::vector<std::string> silent = list_names_in_state(controllers, v1::COMPONENT_STATE_UNKNOWN);
     if (!silent.empty()) message += ". These do not answer: " + summarize_names(silent);
-    if (2 * std::ssize(silent) > controllers.size()) {
+    const auto is_answering_voter = [](const v1::ControllerStatus& row) {
+      return row.is_voter() && row.state() != v1::COMPONENT_STATE_UNKNOWN;
+    };
+    if (2 * std::ranges::count_if(controllers, is_answering_voter) <=
+        std::ranges::count_if(controllers, &v1::ControllerStatus::is_voter)) {
       action = fmt::format(
           "Start the controllers that do not answer, or restore their network; if they are only cut off, ask "
           "their site for the status. "
@@ -90,10 +128,7 @@ void add_controller_findings(const StatusEvidence& evidence, v1::GetStatusRespon
                 status.summary().unavailable_count() > 0 ? v1::HEALTH_CRITICAL : v1::HEALTH_DEGRADED,
                 std::move(message), std::move(action));
   } else {
-    add_name_finding(
-        status, "CONTROLLERS_DOWN", v1::HEALTH_DEGRADED, "Controllers unreachable or not voting",
-        "Start them. `twinstore controller list` says why a running one does not vote.",
-        list_names(controllers, [](const auto& row) { return row.state() != v1::COMPONENT_STATE_UP; }));
+    add_vote_findings(map, status);
   }
 }
 
@@ -493,7 +528,7 @@ void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
                 "Start every controller and node.");
   }
   add_service_findings(map, evidence, status);
-  add_controller_findings(evidence, status);
+  add_controller_findings(map, evidence, status);
   add_commit_log_findings(evidence, status);
   add_volume_findings(status);
   add_component_findings(status);

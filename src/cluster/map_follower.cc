@@ -45,6 +45,24 @@ MapFollower::MapFollower(Runtime& runtime, Transport& transport, StateFile& stat
   // In release 0.2.0, nothing follows the first line.
   if (wire::MapUpdate outline; outline.ParseFromString(state.substr(state.find('\n') + 1)))
     set_outline(std::move(outline));
+  // The topology file lacks the controllers that were added since it was written.
+  for (const wire::NodeInfo& controller : outline_.settings().controllers())
+    transport_.set_peer_address(controller.id(), controller.peer_address());
+}
+
+const wire::ClusterSettings* MapFollower::find_latest_settings() const {
+  if (map_.get_revision() > 0) return &map_.get_settings();
+  return outline_.has_settings() ? &outline_.settings() : nullptr;
+}
+
+std::vector<PeerId> MapFollower::list_controllers(const std::vector<PeerId>& file_controllers) const {
+  std::vector<PeerId> controllers = map_.get_revision() > 0 ? std::vector<PeerId>() : file_controllers;
+  if (const wire::ClusterSettings* settings = find_latest_settings()) {
+    for (const wire::NodeInfo& controller : settings->controllers()) {
+      if (std::ranges::count(controllers, controller.id()) == 0) controllers.push_back(controller.id());
+    }
+  }
+  return controllers;
 }
 
 void MapFollower::set_outline(wire::MapUpdate outline) {

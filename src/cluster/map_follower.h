@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "cluster/cluster_map.h"
 #include "common/runtime.h"
@@ -24,6 +25,11 @@ class MapFollower {
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   // The highest revision that this process has applied, in this run or an earlier one.
   [[nodiscard]] Revision get_persisted_revision() const { return persisted_revision_; }
+  // The settings of the map or, until one is loaded, of the persisted outline. Null without either.
+  [[nodiscard]] const wire::ClusterSettings* find_latest_settings() const;
+  // The controllers in those settings. Until a map is loaded, also `file_controllers`, which may be more
+  // recent.
+  [[nodiscard]] std::vector<PeerId> list_controllers(const std::vector<PeerId>& file_controllers) const;
   // The persisted map outline, if a forced recovery has yet to merge it into the map; otherwise null.
   [[nodiscard]] const wire::MapUpdate* find_unmerged_outline() const {
     return is_outline_unmerged_ ? &outline_ : nullptr;

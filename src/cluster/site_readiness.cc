@@ -8,7 +8,8 @@ namespace twinstore {
 namespace {
 
 // Whether a voter outside `lost_site` exchanges messages with a quorum of such voters.
-bool has_connected_quorum(const ClusterMap& map, const StatusEvidence& evidence, SiteId lost_site) {
+bool has_connected_quorum(const ClusterMap& map, const StatusEvidence& evidence, SiteId lost_site,
+                          ptrdiff_t voter_count) {
   std::vector<PeerId> voters;
   for (const wire::NodeInfo& controller : map.get_settings().controllers()) {
     if (controller.site() != lost_site && evidence.voting_controllers.contains(controller.id()))
@@ -20,7 +21,7 @@ bool has_connected_quorum(const ClusterMap& map, const StatusEvidence& evidence,
   };
   return std::ranges::any_of(voters, [&](PeerId leader) {
     const auto is_connected = [&](PeerId voter) { return !is_cut(leader, voter) && !is_cut(voter, leader); };
-    return 2 * std::ranges::count_if(voters, is_connected) > map.get_settings().controllers_size();
+    return 2 * std::ranges::count_if(voters, is_connected) > voter_count;
   });
 }
 
@@ -69,22 +70,23 @@ std::vector<std::string> list_storage_obstacles(const ClusterMap& map, SiteId si
 void add_failover_readiness(const ClusterMap& map, const StatusEvidence& evidence,
                             const std::set<DiskId>& up_disks, v1::GetStatusResponse& status) {
   bool is_ready = !status.sites().empty();
+  const auto voter_count = std::ranges::count_if(status.controllers(), &v1::ControllerStatus::is_voter);
   for (int index = 0; index < status.sites_size(); ++index) {
     v1::SiteStatus& site = *status.mutable_sites(index);
     for (std::string& obstacle : list_storage_obstacles(map, index, up_disks))
       site.add_takeover_obstacles(std::move(obstacle));
-    const auto voter_count =
+    const auto survivor_count =
         std::ranges::count_if(status.controllers(), [&](const v1::ControllerStatus& controller) {
           return controller.state() == v1::COMPONENT_STATE_UP &&
                  controller.site() != status.sites(1 - index).name();
         });
     if (evidence.active_controller == 0 || evidence.is_map_unconfirmed) {
       site.add_takeover_obstacles("no quorum of controllers is confirmed");
-    } else if (2 * voter_count <= status.controllers_size()) {
-      site.add_takeover_obstacles(fmt::format("{} of {} controllers would vote, which is no quorum",
-                                              voter_count, status.controllers_size()));
-    } else if (!has_connected_quorum(map, evidence, 1 - index)) {
-      site.add_takeover_obstacles("its controllers and the witness do not reach each other");
+    } else if (2 * survivor_count <= voter_count) {
+      site.add_takeover_obstacles(
+          fmt::format("{} of {} controllers would vote, which is no quorum", survivor_count, voter_count));
+    } else if (!has_connected_quorum(map, evidence, 1 - index, voter_count)) {
+      site.add_takeover_obstacles("its controllers and the witnesses do not reach each other");
     }
     if (evidence.has_map_conflict) site.add_takeover_obstacles("etcd does not hold the latest cluster map");
     is_ready &= site.takeover_obstacles().empty();

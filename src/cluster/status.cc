@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/controller_votes.h"
 #include "cluster/counter_service.h"
 #include "cluster/disk_history.h"
 #include "cluster/generation.h"
@@ -427,10 +428,13 @@ class StatusBuilder {
   }
 
   void add_controllers() {
+    const std::set<PeerId> voters =
+        evidence_.voters.empty() ? list_intended_voters(map_.get_settings()) : evidence_.voters;
     for (const wire::NodeInfo& controller : map_.get_settings().controllers()) {
       v1::ControllerStatus& status = *status_.add_controllers();
       status.set_name(controller.name());
       status.set_site(get_site_name(map_, controller.site()));
+      status.set_is_voter(voters.contains(controller.id()));
       status.set_is_active(controller.id() == evidence_.active_controller);
       if (const auto live = evidence_.live_controllers.find(controller.id());
           live != evidence_.live_controllers.end()) {

@@ -23,7 +23,9 @@ struct StatusEvidence {
   std::map<NodeId, const wire::NodeReport*> node_reports;
   // Each one's version. Empty in a node, which builds a status only if no controller answers.
   std::map<PeerId, std::string> live_controllers;
-  // Those whose etcd member is a caught-up voter.
+  // The controllers that count toward a quorum, running or not. Empty: those that the map intends to.
+  std::set<PeerId> voters;
+  // The live controllers whose etcd member is a caught-up voter.
   std::set<PeerId> voting_controllers;
   // By live controller, those whose reports reach it, itself included.
   std::map<PeerId, std::set<PeerId>> heard_controllers;
@@ -62,7 +64,7 @@ bool has_excluded_log(const wire::DiskReport* report, VolumeId volume, VolumeId 
 v1::ListEventsResponse list_events(const ClusterMap& map, bool is_map_unconfirmed,
                                    const v1::ListEventsRequest& request);
 
-// "witness" for the witness's site.
+// "witness" for kWitnessSite.
 std::string get_site_name(const ClusterMap& map, SiteId site);
 
 }  // namespace twinstore

@@ -40,6 +40,7 @@ class TopologyParser {
     read_controllers(root);
     read_keyspaces(root);
     for (TomlReader& table : root.get_tables("additions")) read_addition(table);
+    for (TomlReader& table : root.get_tables("controller_additions")) read_controller_addition(table);
     read_settings(root);
   }
 
@@ -185,37 +186,46 @@ class TopologyParser {
     }
   }
 
-  void read_controllers(TomlReader& root) {
+  void read_controller(TomlReader& table, PeerId id) {
     std::vector<std::string> site_names = topology_.site_names;
     site_names.emplace_back(kWitnessSiteName);
+    ControllerSpec& controller = topology_.controllers.emplace_back();
+    controller.id = id;
+    read_process(table, site_names, controller);
+    claim_value(table, "name", fmt::format("controller id {}", id));
+    controller.etcd_client_address = table.get_address("etcd_client_address");
+    if (!is_loopback_address(parse_address(controller.etcd_client_address)->host)) {
+      table.fail_field("etcd_client_address",
+                       fmt::format("{} is not a loopback address, such as 127.0.0.1:2379",
+                                   controller.etcd_client_address));
+    }
+    // Only the controller itself dials this address, so different hosts may repeat a loopback address.
+    claim_value(table, "etcd_client_address",
+                fmt::format("address {} on {}", controller.etcd_client_address,
+                            parse_address(controller.peer_address)->host));
+    controller.etcd_peer_address = read_unique_address(table, "etcd_peer_address");
+    controller.etcd_peer_listen_address =
+        table.get_address("etcd_peer_listen_address", controller.etcd_peer_address);
+    controller.data_directory = table.get_string("data_directory", "etcd");
+    table.reject_unknown_keys();
+  }
+
+  void read_controllers(TomlReader& root) {
     std::array<int, 3> counts{};
     for (TomlReader& table : root.get_tables("controllers")) {
-      ControllerSpec controller;
-      controller.id = kFirstControllerId + topology_.controllers.size();
-      read_process(table, site_names, controller);
-      controller.etcd_client_address = table.get_address("etcd_client_address");
-      if (!is_loopback_address(parse_address(controller.etcd_client_address)->host)) {
-        table.fail_field("etcd_client_address",
-                         fmt::format("{} is not a loopback address, such as 127.0.0.1:2379",
-                                     controller.etcd_client_address));
-      }
-      // Only the controller itself dials this address, so different hosts may repeat a loopback address.
-      claim_value(table, "etcd_client_address",
-                  fmt::format("address {} on {}", controller.etcd_client_address,
-                              parse_address(controller.peer_address)->host));
-      controller.etcd_peer_address = read_unique_address(table, "etcd_peer_address");
-      controller.etcd_peer_listen_address =
-          table.get_address("etcd_peer_listen_address", controller.etcd_peer_address);
-      controller.data_directory = table.get_string("data_directory", "etcd");
-      table.reject_unknown_keys();
-      ++counts[controller.site];
-      topology_.controllers.push_back(std::move(controller));
+      read_controller(table, kFirstControllerId + topology_.controllers.size());
+      ++counts[topology_.controllers.back().site];
     }
-    if (counts != std::array{2, 2, 1}) {
+    // A second witness would raise the quorum without letting it survive another failure.
+    if (counts != std::array{2, 2, 1} && counts != std::array{2, 2, 3}) {
       root.fail_field("controllers",
-                      fmt::format("expected 2 in {}, 2 in {} and 1 with site \"witness\"; found {}",
-                                  site_names[0], site_names[1], fmt::join(counts, ", ")));
+                      fmt::format("expected 2 in {}, 2 in {} and 1 or 3 with site \"witness\"; found {}",
+                                  topology_.site_names[0], topology_.site_names[1], fmt::join(counts, ", ")));
     }
+  }
+
+  void read_controller_addition(TomlReader& table) {
+    read_controller(table, table.get_integer("id", kFirstControllerId, kLastControllerId));
   }
 
   void read_keyspaces(TomlReader& root) {

@@ -14,6 +14,8 @@ namespace twinstore {
 
 inline constexpr size_t kMaxNodeCount = 1000;
 inline constexpr size_t kMaxDisksPerNode = 99;
+// The ids of removed controllers stay in the cluster map, so their number is bounded.
+inline constexpr PeerId kLastControllerId = kFirstControllerId + 999;
 inline constexpr std::string_view kWitnessSiteName = "witness";
 // `twinstore init` writes this directory beside those of the processes, so no process may have its name.
 inline constexpr std::string_view kCaDirectoryName = "ca";
@@ -74,7 +76,8 @@ struct StorageSpec {
 };
 
 // A validated topology file with its defaults filled in. docs/deployment.md describes the format.
-// Node, disk and controller ids follow the order of the file, except in [[additions]], which name theirs.
+// Node, disk and controller ids follow the order of the file, except in [[additions]] and
+// [[controller_additions]], which name theirs. Removed hardware stays in the file.
 struct Topology {
   std::vector<std::string> site_names;
   uint32_t copies_per_site = 2;

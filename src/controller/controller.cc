@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/controller_votes.h"
 #include "cluster/map_outline.h"
 #include "common/connect_protocol.h"
 #include "controller/admin_changes.h"
@@ -82,11 +83,28 @@ Controller::Controller(ControllerOptions options, Runtime& runtime, Transport& t
       next_transfer_time_(runtime.now()),
       latest_sample_time_(runtime.now()) {
   set_peer_addresses(transport_, options_.initial_map);
+  store_.set_controllers(get_settings());
   runtime_.post(lifetime_.bind([this] { tick(); }));
 }
 
 const wire::ClusterSettings& Controller::get_settings() const {
-  return get_map().get_revision() > 0 ? get_map().get_settings() : options_.initial_map.settings();
+  const wire::ClusterSettings* latest = follower_.find_latest_settings();
+  return latest != nullptr ? *latest : options_.initial_map.settings();
+}
+
+ControllerStates Controller::get_controller_states(Time now) const {
+  ControllerStates states{.voters = store_.list_voters(),
+                          .live = peers_.get_live_controllers(now),
+                          .voting = peers_.get_voting_controllers(now)};
+  if (states.voters.empty()) states.voters = list_intended_voters(get_settings());
+  if (can_vote()) states.voting.insert(options_.id);
+  // A report outlasts its sender's vote by up to two seconds.
+  std::erase_if(states.voting, [&](PeerId id) { return !states.voters.contains(id); });
+  return states;
+}
+
+bool Controller::is_removed(PeerId controller) const {
+  return std::ranges::count(get_settings().removed_controllers(), controller) > 0;
 }
 
 void Controller::tick() {
@@ -94,8 +112,10 @@ void Controller::tick() {
   refuse_expired_admin_calls();
   incidents_.observe_leadership(is_active(), peers_.find_active_controller(runtime_.now()) != 0, get_map(),
                                 runtime_.now());
+  controller_planner_.observe_controllers(get_map(), peers_.get_live_controllers(runtime_.now()),
+                                          runtime_.now());
   decide();
-  if (runtime_.now() >= next_report_time_) send_controller_report();
+  if (runtime_.now() >= next_report_time_ && !is_removed(options_.id)) send_controller_report();
   transfer_leadership_if_due();
   last_tick_time_ = runtime_.now();
   Duration interval = timing_.heartbeat_interval / (store_.is_leader() ? 3 : 1);
@@ -111,6 +131,12 @@ void Controller::send_controller_report() {
   message.mutable_controller_report()->set_is_active(is_active());
   message.mutable_controller_report()->set_is_voting(can_vote());
   *message.mutable_controller_report()->mutable_file_settings() = settings_.get_reported_values();
+  // The active controller's reports steer the relays, which must start within a few heartbeats even if one is
+  // lost. A standby's unchanged report only shows that it is alive, and counts for four of these intervals.
+  const std::string bytes = message.SerializeAsString();
+  if (std::exchange(sent_report_, bytes) == bytes && runtime_.now() < report_repeat_time_ && !is_active())
+    return;
+  report_repeat_time_ = runtime_.now() + timing_.suspicion_timeout / 2 - timing_.heartbeat_interval / 2;
   for (const wire::NodeInfo& controller : get_settings().controllers()) {
     if (controller.id() != options_.id) transport_.send(controller.id(), Lane::kControl, message);
   }
@@ -121,9 +147,7 @@ void Controller::handle_message(PeerId sender, wire::PeerMessage& message) {
     case wire::PeerMessage::kNodeReport:
       return handle_node_report(sender, message);
     case wire::PeerMessage::kControllerReport:
-      if (!is_controller(sender)) return;
-      peers_.add_report(sender, message.controller_report(), runtime_.now());
-      return follower_.observe_revision(sender, message.controller_report().map_revision());
+      return handle_controller_report(sender, message.controller_report());
     case wire::PeerMessage::kMapUpdate:
       if (!is_map_outline(message.map_update())) return follower_.handle_update(sender, message.map_update());
       if (is_active() && message.map_update().revision() > offered_outline_.revision())
@@ -141,6 +165,14 @@ void Controller::handle_message(PeerId sender, wire::PeerMessage& message) {
     default:
       return;
   }
+}
+
+void Controller::handle_controller_report(PeerId sender, const wire::ControllerReport& report) {
+  if (!is_controller(sender)) return;
+  // No process sends it the map any more, so it would not learn of its removal.
+  if (is_removed(sender)) return follower_.send_updates(sender, report.map_revision());
+  peers_.add_report(sender, report, runtime_.now());
+  follower_.observe_revision(sender, report.map_revision());
 }
 
 void Controller::handle_node_report(PeerId sender, wire::PeerMessage& message) {
@@ -176,7 +208,10 @@ void Controller::update_lagging_node(const wire::NodeReport& report) {
 }
 
 void Controller::handle_map_change(const wire::MapUpdate& update) {
-  if (update.has_settings()) settings_.apply_map();
+  if (update.has_settings()) {
+    settings_.apply_map();
+    store_.set_controllers(get_settings());
+  }
   const auto is_change = [](const wire::Event& event) { return event.code().starts_with("DISKS_"); };
   if (update.is_complete() || std::ranges::any_of(update.events(), is_change))
     last_disk_change_time_ = runtime_.now();
@@ -297,6 +332,7 @@ void Controller::decide() {
   add_timestamp_sample_if_due(update, now);
   raise_timestamp_floor(update, now);
   settings_planner_.add_changes(get_map(), reports_, calm_time >= kCreationDelay, now, update);
+  controller_planner_.add_changes(get_map(), get_controller_states(now), update);
   if (incidents_.is_sample_due(now))
     incidents_.add_events(get_map(), get_status({}), reports_, now, plan.wall_micros, update);
   log_evictions(update, now);
@@ -386,8 +422,10 @@ bool Controller::is_map_unconfirmed() const {
 
 v1::GetStatusResponse Controller::get_status(const v1::GetStatusRequest& request) const {
   const Time now = runtime_.now();
+  ControllerStates controllers = get_controller_states(now);
   StatusEvidence evidence{.live_controllers = peers_.get_versions(now),
-                          .voting_controllers = peers_.get_voting_controllers(now),
+                          .voters = std::move(controllers.voters),
+                          .voting_controllers = std::move(controllers.voting),
                           .heard_controllers = peers_.get_heard_controllers(now),
                           .duplicate_peers = transport_.list_duplicate_peers(),
                           .active_controller = is_active() ? options_.id : peers_.find_active_controller(now),
@@ -402,7 +440,6 @@ v1::GetStatusResponse Controller::get_status(const v1::GetStatusRequest& request
   wire::ControllerReport& own_report = evidence.controller_reports[options_.id];
   own_report.set_map_revision(get_map().get_revision());
   *own_report.mutable_file_settings() = settings_.get_reported_values();
-  if (can_vote()) evidence.voting_controllers.insert(options_.id);
   for (const auto& [id, node] : get_map().get_nodes()) {
     if (const NodeRecord* record = reports_.find_current_record(id, now))
       evidence.node_reports[id] = &record->report;
@@ -535,11 +572,16 @@ void Controller::apply_admin_call(const ClusterView& view) {
   commit(std::move(update), std::move(send_replies), /*should_resolve=*/true);
 }
 
+Result<AdminChange> Controller::plan_change(const ClusterView& view, const wire::AdminCall& call) const {
+  const Time now = runtime_.now();
+  if (call.method() == "SetSettings") return plan_settings_change(get_map(), reports_, call, now);
+  if (is_controller_change(call)) return plan_controller_change(get_map(), get_controller_states(now), call);
+  return plan_admin_change(get_map(), view, call);
+}
+
 Completion<> Controller::plan_admin_call(const ClusterView& view, const PendingAdminCall& pending,
                                          wire::MapUpdate& update) {
-  Result<AdminChange> change = pending.call.method() == "SetSettings"
-                                   ? plan_settings_change(get_map(), reports_, pending.call, runtime_.now())
-                                   : plan_admin_change(get_map(), view, pending.call);
+  Result<AdminChange> change = plan_change(view, pending.call);
   if (!change) {
     send_admin_reply(pending.sender, pending.call, tl::unexpected(change.error()));
     return nullptr;

@@ -10,6 +10,7 @@
 #include "common/runtime.h"
 #include "common/state_file.h"
 #include "common/transport.h"
+#include "controller/controller_changes.h"
 #include "controller/controller_peers.h"
 #include "controller/degradation_timer.h"
 #include "controller/failure_detector.h"
@@ -69,11 +70,15 @@ class Controller : public PeerHandler {
   };
 
   static DiskConditions list_disk_conditions(const ClusterView& view);
+  // Of the map, or else of the persisted outline, or else of the topology file.
   [[nodiscard]] const wire::ClusterSettings& get_settings() const;
+  [[nodiscard]] ControllerStates get_controller_states(Time now) const;
+  [[nodiscard]] bool is_removed(PeerId controller) const;
   [[nodiscard]] bool can_vote() const { return writer_.is_voting() && !store_.has_slow_disk(); }
 
   void tick();
   void send_controller_report();
+  void handle_controller_report(PeerId sender, const wire::ControllerReport& report);
   void handle_node_report(PeerId sender, wire::PeerMessage& message);
   void handle_map_change(const wire::MapUpdate& update);
   void update_lagging_node(const wire::NodeReport& report);
@@ -100,6 +105,7 @@ class Controller : public PeerHandler {
   // Answers the oldest read and those equal to it, then pauses in proportion to the time that this took.
   void serve_reads();
   void refuse_expired_admin_calls();
+  [[nodiscard]] Result<AdminChange> plan_change(const ClusterView& view, const wire::AdminCall& call) const;
   // Appends the change of `pending` to `update`, and returns what answers the call after the commit. Returns
   // null if the call is already answered.
   Completion<> plan_admin_call(const ClusterView& view, const PendingAdminCall& pending,
@@ -123,6 +129,7 @@ class Controller : public PeerHandler {
   ReportTable reports_;
   FailureDetector detector_;
   ControllerPeers peers_;
+  ControllerPlanner controller_planner_;
   IncidentRecorder incidents_;
 
   // No decision is made before this time, while reports catch up after a start or a pause.
@@ -130,6 +137,9 @@ class Controller : public PeerHandler {
   Time last_tick_time_;
   Time last_disk_change_time_;
   Time next_report_time_;
+  // The report that the other controllers received last, and when it is repeated at the latest.
+  std::string sent_report_;
+  Time report_repeat_time_{};
   Time next_plan_time_;
   Time next_checkpoint_time_;
   Time next_rebalance_time_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "cluster/controller_votes.h"
 #include "common/version.h"
 
 namespace twinstore {
@@ -89,18 +90,23 @@ PeerId ControllerPeers::find_relay_target(NodeId node, Time now) const {
 }
 
 PeerId ControllerPeers::choose_better_leader(const ClusterMap& map, Time now) const {
-  const auto& controllers = map.get_settings().controllers();
+  const wire::ClusterSettings& settings = map.get_settings();
+  const std::set<PeerId> voters = list_intended_voters(settings);
+  const SiteId leading_site = settings.has_quorum_pin() ? settings.quorum_pin().site() : kWitnessSite;
   const bool is_poorly_connected =
       !reaches_both_sites_ && reach_change_time_ && now - *reach_change_time_ >= kReachPeriod;
+  const wire::NodeInfo* self = find_controller(settings, self_);
+  // Otherwise the witnesses would pass the leadership around.
+  if (self != nullptr && self->site() == leading_site && !is_poorly_connected) return 0;
   PeerId choice = 0;
-  for (const wire::NodeInfo& controller : controllers) {
+  for (const wire::NodeInfo& controller : settings.controllers()) {
     const wire::ControllerReport* report = find_current_report(controller.id(), now);
-    if (report == nullptr || !report->is_well_connected() || !report->is_voting() ||
-        2 * report->heard_controllers_size() <= controllers.size() ||
-        std::ranges::count(report->heard_controllers(), self_) == 0) {
+    const auto is_heard = [&](PeerId id) { return std::ranges::count(report->heard_controllers(), id) > 0; };
+    if (report == nullptr || !voters.contains(controller.id()) || !report->is_well_connected() ||
+        !report->is_voting() || !has_quorum(voters, is_heard) || !is_heard(self_)) {
       continue;
     }
-    if (controller.site() == kWitnessSite) return controller.id();
+    if (controller.site() == leading_site) return controller.id();
     if (is_poorly_connected) choice = controller.id();
   }
   return choice;

@@ -31,8 +31,9 @@ class ControllerPeers {
   [[nodiscard]] PeerId find_active_controller(Time now) const;
   // The active controller, if it does not receive `node`'s reports directly; else 0 (C9).
   [[nodiscard]] PeerId find_relay_target(NodeId node, Time now) const;
-  // The controller to which this one should hand leadership, or 0. The witness leads while it reliably
-  // reaches both sites, so that the loss of a site needs no election.
+  // The controller to which this one should hand leadership, or 0. A witness leads while it reliably
+  // reaches both sites, so that the loss of a site needs no election. While the quorum is pinned, a
+  // controller of that site leads instead.
   [[nodiscard]] PeerId choose_better_leader(const ClusterMap& map, Time now) const;
 
  private:

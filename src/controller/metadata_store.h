@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "common/ids.h"
@@ -21,6 +22,12 @@ class MetadataStore {
   [[nodiscard]] virtual bool has_slow_disk() const { return false; }
   // Asks this member, if it leads, to hand leadership to the member beside `controller`.
   virtual void transfer_leadership(PeerId controller) = 0;
+  // The latest known controllers. The store moves its votes to list_intended_voters(settings), one member at
+  // a time and only as far as it keeps a quorum.
+  virtual void set_controllers(const wire::ClusterSettings& /*settings*/) {}
+  // The controllers whose members count toward a quorum, or may, because their change is undecided. Empty if
+  // unknown.
+  [[nodiscard]] virtual std::set<PeerId> list_voters() const { return {}; }
 
   // Returns, in order, the updates that bring revision `known` to the latest one. The first may be
   // complete. It returns none if the store holds no later revision.

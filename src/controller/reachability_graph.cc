@@ -174,8 +174,9 @@ SiteId choose_favoured_site(const ClusterMap& map) {
   const auto rank = [&](SiteId site) {
     const bool is_drained = settings.has_drained_site() && settings.drained_site() == site;
     const bool can_write = groups[site].size() >= 2 && 2 * volume_counts[site] > map.get_volumes().size();
-    return std::tuple(log_counts[site], can_write, volume_counts[site], !is_drained, disk_counts[site],
-                      settings.preferred_site() == site);
+    const bool is_pinned = settings.has_quorum_pin() && settings.quorum_pin().site() == site;
+    return std::tuple(log_counts[site], can_write, volume_counts[site], is_pinned, !is_drained,
+                      disk_counts[site], settings.preferred_site() == site);
   };
   return rank(1) > rank(0) ? 1 : 0;
 }

@@ -11,8 +11,8 @@ namespace twinstore {
 ReachabilityGraph build_reachability_graph(const ClusterMap& map, const ReportTable& reports,
                                            const Timing& timing, Duration eviction_delay, Time now);
 
-// The site that should win a link cut: one that can commit alone, then current copies, then capacity, then
-// the configured preference.
+// The site that should win a link cut: one that can commit alone, then current copies, then the pinned
+// quorum, then capacity, then the configured preference.
 SiteId choose_favoured_site(const ClusterMap& map);
 
 // The site from which no node has reported for longer than from the other.

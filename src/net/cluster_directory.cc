@@ -162,10 +162,22 @@ Result<CaDirectory> load_ca_directory(const fs::path& cluster_directory) {
 }
 
 // JSON's string escapes are valid in TOML.
+std::string format_field(std::string_view key, const auto& value) {
+  return fmt::format("{} = {}\n", key, boost::json::serialize(boost::json::value_from(value)));
+}
+
+std::string format_controller_addition(const ControllerAddition& addition, PeerId id) {
+  return "\n[[controller_additions]]\n" + format_field("id", id) + format_field("name", addition.name) +
+         format_field("site", addition.site) + format_field("peer_address", addition.peer_address) +
+         format_field("etcd_peer_address", addition.etcd_peer_address) +
+         format_field("etcd_client_address", addition.etcd_client_address) +
+         (addition.data_directory.empty() ? "" : format_field("data_directory", addition.data_directory));
+}
+
 std::string format_addition(const Addition& addition, NodeId node, DiskId first_disk) {
   std::string text = "\n[[additions]]\n";
   const auto append_field = [&](std::string_view key, const auto& value) {
-    text += fmt::format("{} = {}\n", key, boost::json::serialize(boost::json::value_from(value)));
+    text += format_field(key, value);
   };
   append_field("name", addition.node_name);
   if (!addition.site.empty()) {
@@ -178,6 +190,43 @@ std::string format_addition(const Addition& addition, NodeId node, DiskId first_
   append_field("first_disk_id", first_disk);
   append_field("disks", addition.directories);
   return text;
+}
+
+// The configuration of a controller, for the fields that all processes share. A removed controller's
+// directory may have been deleted.
+Result<ProcessConfig> load_shared_config(const fs::path& cluster_directory, const Topology& topology) {
+  const auto get_path = [&](const ControllerSpec& spec) {
+    return cluster_directory / spec.name / kConfigFileName;
+  };
+  std::error_code error;
+  return load_process_config(
+      get_path(*std::ranges::max_element(topology.controllers, {}, [&](const ControllerSpec& spec) {
+        return fs::exists(get_path(spec), error);
+      })));
+}
+
+// `ca` has the process in its topology already.
+Result<> write_added_process(const fs::path& cluster_directory, CaDirectory& ca, const ProcessConfig& shared,
+                             const std::string& name) {
+  const ProcessConfig config{
+      .name = name, .cluster_id = shared.cluster_id, .admin_token_hash = shared.admin_token_hash};
+  FileContents files = generate_process_files(ca, config, cluster_directory);
+  // The map has the current settings, which may differ from those that the cluster was created with.
+  files[cluster_directory / name / kTopologyFileName] = remove_cluster_settings(ca.topology_text);
+  const Result<> created = create_private_directory(cluster_directory / name);
+  if (!created && created.error().code != ErrorCode::kAlreadyExists) return created;
+  return replace_files(cluster_directory, ca, files);
+}
+
+// Writes the topology last, so that an interrupted addition can be repeated.
+Result<v1::ChangeResponse> finish_addition(const fs::path& cluster_directory, const CaDirectory& ca,
+                                           Result<> written, const v1::ChangeResponse& response) {
+  if (written)
+    written =
+        write_file_atomically(cluster_directory / kCaDirectoryName / kTopologyFileName, ca.topology_text);
+  if (written) return response;
+  return make_error(ErrorCode::kUnknown, "{}; the cluster map has the addition, so repeat this command",
+                    written.error().message);
 }
 
 v1::AddDisksRequest make_addition_request(const Topology& topology, const Addition& addition,
@@ -234,11 +283,10 @@ Result<std::vector<std::string>> renew_certificates(const fs::path& cluster_dire
   if (!ca) return tl::unexpected(ca.error());
   if (names.empty()) {
     names = list_process_names(ca->topology);
-    // The topology keeps a removed node, whose directory may have been deleted.
+    // The topology keeps a removed process, whose directory may have been deleted.
     std::erase_if(names, [&](const std::string& name) {
       std::error_code error;
-      if (ca->topology.find_node(name) == nullptr || fs::exists(cluster_directory / name, error) || error)
-        return false;
+      if (fs::exists(cluster_directory / name, error) || error) return false;
       fmt::print(stderr, "Skipping {}: the directory {} does not exist.\n", name,
                  (cluster_directory / name).string());
       return true;
@@ -273,7 +321,7 @@ Result<std::vector<std::string>> revoke_certificates(const fs::path& cluster_dir
                         {cluster_directory / kCaDirectoryName / kCrlFileName, *list}};
   std::vector<std::string> names = list_process_names(ca->topology);
   for (const std::string& process : names) files[cluster_directory / process / kCrlFileName] = *list;
-  // The directory of a removed node may have been deleted.
+  // The directory of a removed process may have been deleted.
   std::error_code error;
   std::erase_if(files, [&](const auto& file) { return !fs::exists(file.first.parent_path(), error); });
   if (is_dry_run) return names;
@@ -285,8 +333,7 @@ Result<v1::ChangeResponse> extend_cluster_directory(const fs::path& cluster_dire
                                                     const AdditionRegistrar& register_addition) {
   Result<CaDirectory> ca = load_ca_directory(cluster_directory);
   if (!ca) return tl::unexpected(ca.error());
-  Result<ProcessConfig> config =
-      load_process_config(cluster_directory / ca->topology.controllers.front().name / kConfigFileName);
+  const Result<ProcessConfig> config = load_shared_config(cluster_directory, ca->topology);
   if (!config) return tl::unexpected(config.error());
 
   const fs::path topology_path = cluster_directory / kCaDirectoryName / kTopologyFileName;
@@ -315,20 +362,45 @@ Result<v1::ChangeResponse> extend_cluster_directory(const fs::path& cluster_dire
                                    text.ends_with(addition_text) ? text : text + addition_text);
     });
   } else {
-    const ProcessConfig node_config{.name = addition.node_name,
-                                    .cluster_id = config->cluster_id,
-                                    .admin_token_hash = config->admin_token_hash};
-    // The map has the current settings, which may differ from those that the cluster was created with.
-    FileContents files = generate_process_files(*ca, node_config, cluster_directory);
-    files[node_directory / kTopologyFileName] = remove_cluster_settings(ca->topology_text);
-    written = create_private_directory(node_directory);
-    if (written || written.error().code == ErrorCode::kAlreadyExists)
-      written = replace_files(cluster_directory, *ca, files);
+    written = write_added_process(cluster_directory, *ca, *config, addition.node_name);
   }
-  if (written) written = write_file_atomically(topology_path, ca->topology_text);
-  if (written) return response;
-  return make_error(ErrorCode::kUnknown, "{}; the cluster map has the addition, so repeat this command",
-                    written.error().message);
+  return finish_addition(cluster_directory, *ca, written, *response);
+}
+
+Result<v1::ChangeResponse> add_controller_directory(const fs::path& cluster_directory,
+                                                    ControllerAddition addition,
+                                                    const ControllerRegistrar& register_controller) {
+  Result<CaDirectory> ca = load_ca_directory(cluster_directory);
+  if (!ca) return tl::unexpected(ca.error());
+  const Result<ProcessConfig> config = load_shared_config(cluster_directory, ca->topology);
+  if (!config) return tl::unexpected(config.error());
+  if (addition.site.empty()) {
+    const ControllerSpec* predecessor = ca->topology.find_controller(addition.predecessor);
+    if (predecessor == nullptr)
+      return make_error(ErrorCode::kNotFound, "{:?} is not a controller in the topology",
+                        addition.predecessor);
+    addition.site = predecessor->site == kWitnessSite ? std::string(kWitnessSiteName)
+                                                      : ca->topology.site_names[predecessor->site];
+  }
+  const PeerId id = std::ranges::max_element(ca->topology.controllers, {}, &ControllerSpec::id)->id + 1;
+  ca->topology_text += format_controller_addition(addition, id);
+  Result<Topology> topology =
+      parse_topology(ca->topology_text, (cluster_directory / kCaDirectoryName / kTopologyFileName).string());
+  if (!topology) return tl::unexpected(topology.error());
+  ca->topology = *std::move(topology);
+
+  v1::AddControllerRequest request;
+  request.set_cluster_id(config->cluster_id);
+  request.set_id(id);
+  request.set_name(addition.name);
+  request.set_site(addition.site);
+  request.set_peer_address(addition.peer_address);
+  request.set_etcd_peer_address(addition.etcd_peer_address);
+  request.set_predecessor(addition.predecessor);
+  Result<v1::ChangeResponse> response = register_controller(std::move(request));
+  if (!response || response->map_revision() == 0) return response;
+  return finish_addition(cluster_directory, *ca,
+                         write_added_process(cluster_directory, *ca, *config, addition.name), *response);
 }
 
 }  // namespace twinstore

@@ -48,4 +48,24 @@ Result<v1::ChangeResponse> extend_cluster_directory(const std::filesystem::path&
                                                     const Addition& addition,
                                                     const AdditionRegistrar& register_addition);
 
+struct ControllerAddition {
+  std::string name;
+  // Empty: the site of `predecessor`.
+  std::string site;
+  std::string peer_address;
+  std::string etcd_peer_address;
+  std::string etcd_client_address;
+  // Empty: the topology's default.
+  std::string data_directory;
+  // The controller that the new one replaces, if any.
+  std::string predecessor;
+};
+
+using ControllerRegistrar = std::function<Result<v1::ChangeResponse>(v1::AddControllerRequest)>;
+
+// As extend_cluster_directory(), for a new controller.
+Result<v1::ChangeResponse> add_controller_directory(const std::filesystem::path& cluster_directory,
+                                                    ControllerAddition addition,
+                                                    const ControllerRegistrar& register_controller);
+
 }  // namespace twinstore

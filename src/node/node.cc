@@ -348,16 +348,17 @@ void Node::send_report() {
     *report.mutable_repairs() = pacer_.get_scheduler().make_report();
     disks_.add_usage(report);
   }
+  const std::vector<PeerId> controllers = map_follower_.list_controllers(options_.controllers);
   if (const wire::MapUpdate* outline = map_follower_.find_unmerged_outline()) {
     // An inventory would end the volumes' wait before the map has the disks that only the outline names.
     for (wire::DiskReport& disk : *report.mutable_disks()) disk.clear_inventory();
     if (report_sequence_ % kOutlineSendPeriod == 0) {
       wire::PeerMessage offer;
       *offer.mutable_map_update() = *outline;
-      for (const PeerId controller : options_.controllers) transport_.send(controller, Lane::kData, offer);
+      for (const PeerId controller : controllers) transport_.send(controller, Lane::kData, offer);
     }
   }
-  for (const PeerId controller : options_.controllers) transport_.send(controller, Lane::kControl, message);
+  for (const PeerId controller : controllers) transport_.send(controller, Lane::kControl, message);
 }
 
 }  // namespace twinstore

@@ -14,8 +14,8 @@ wire::SupervisorStatus make_status(PeerId controller, uint64_t leader_id) {
 }
 
 TEST(EvidenceCollector, LeaderIsSettledOnlyWhileItsControllerConfirmsIt) {
-  const Topology topology;
-  EvidenceCollector collector(topology);
+  const ControllerRoster roster;
+  EvidenceCollector collector(roster, 0);
   EXPECT_FALSE(collector.is_leader_settled(10s, 2, 1));
   EXPECT_TRUE(collector.is_leader_settled(10s, 1, 1));
   collector.record_status(10s, make_status(2, 2));

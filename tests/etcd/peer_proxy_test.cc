@@ -18,10 +18,8 @@ TEST(EtcdPeerProxy, DialsOnlyThePeersThatHaveNames) {
   const uint16_t peer_port = peer.local_endpoint().port();
   Topology topology;
   topology.controllers.emplace_back().etcd_peer_address = fmt::format("127.0.0.1:{}", peer_port);
-  EXPECT_EQ(EtcdPeerProxy::start(topology).value(), nullptr);
-
   topology.controllers.emplace_back().etcd_peer_address = fmt::format("localhost:{}", peer_port);
-  const auto proxy = EtcdPeerProxy::start(topology).value();
+  const auto proxy = EtcdPeerProxy::start().value();
   const auto send_request = [&](const ControllerSpec& target) {
     tcp::socket socket(io);
     socket.connect({asio::ip::address_v4::loopback(), proxy->get_port()});
@@ -34,6 +32,8 @@ TEST(EtcdPeerProxy, DialsOnlyThePeersThatHaveNames) {
     asio::read(socket, asio::dynamic_buffer(text), error);
     return text;
   };
+  EXPECT_EQ(read_until_closed(send_request(topology.controllers[1])), "");
+  proxy->set_targets(topology.controllers);
   EXPECT_EQ(read_until_closed(send_request(topology.controllers[0])), "");
   tcp::socket tunnel = send_request(topology.controllers[1]);
   tcp::socket accepted = peer.accept();

@@ -551,7 +551,7 @@ TEST_F(RestartTest, ForcedRecoveryFencesTheLostMembers) {
   start_controllers({kNorth1, kNorth2, kWitness});
   ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
   for (const ControllerIndex index : kAll)
-    EXPECT_GT(get_supervisor(index).make_status().state().enlargement_index(), 0);
+    EXPECT_GT(get_supervisor(index).make_status().state().voter_record_index(), 0);
   const uint64_t generation = get_supervisor(kNorth1).make_status().state().generation();
   EXPECT_TRUE(exists(get_data_directory(get_config(kNorth1)) / fmt::format("etcd.fenced-{}", generation)));
 }

@@ -34,7 +34,7 @@ StartEvidence make_evidence(const Conditions& conditions, std::optional<SiteId> 
     if (conditions[id] == kEmpty) continue;
     status.mutable_state()->set_generation(1);
     for (PeerId admitted = 0; admitted < kControllerCount; ++admitted) {
-      status.mutable_state()->add_admitted_controllers(admitted);
+      status.mutable_state()->add_voters(admitted);
     }
     if (winner) status.mutable_state()->set_winner_site(*winner);
     const uint64_t index = conditions[id] == kRestarted || conditions[id] == kRunning ? 20 : 10;
@@ -124,9 +124,9 @@ TEST(StartPolicyTest, MemberRestartsOnlyWithEveryEntryThatItAcknowledgedToTheLea
   EXPECT_FALSE(can_restart_at(4, 19));
   EXPECT_FALSE(can_restart(evidence, status, {.term = 3, .match_indexes = {{8, 0}}}));
 
-  evidence.present[0].mutable_state()->set_enlargement_index(19);
+  evidence.present[0].mutable_state()->set_voter_record_index(19);
   EXPECT_FALSE(can_restart_at(4, 0));
-  evidence.present[0].mutable_state()->set_enlargement_index(18);
+  evidence.present[0].mutable_state()->set_voter_record_index(18);
   EXPECT_TRUE(can_restart_at(4, 0));
   status.mutable_state()->set_is_fenced(true);
   EXPECT_FALSE(can_restart_at(4, 0));

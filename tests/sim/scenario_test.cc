@@ -11,7 +11,7 @@ void ScenarioTest::start_cluster(uint32_t copies_per_site, DiskOptions disk) {
 void ScenarioTest::start_cluster(ClusterOptions options) {
   if (std::getenv("TWINSTORE_SIM_TRACE") != nullptr) options.trace_level = TraceLevel::kMessages;
   scenario_.emplace(std::move(options));
-  ASSERT_TRUE(wait_until([&] { return get_cluster().get_metadata().get_leader() == kWitness; }));
+  ASSERT_TRUE(wait_until([&] { return get_cluster().get_metadata().get_leader() >= kWitness; }));
   // The leases that a starting process assumes to have granted expire.
   run_for(2s);
 }

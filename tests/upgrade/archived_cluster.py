@@ -44,10 +44,13 @@ class ArchivedCluster(ExitStack):
 
     def start_processes(self, *node_options: str) -> None:
         for name in (*CONTROLLERS, *NODES):
-            role, options = ("node", node_options) if name in NODES else ("controller", ())
-            command = ["twinstore", role, "run", "--config", str(self.directory / name / "config.toml"), *options]
-            with (self.directory.parent / f"{name}.log").open("ab") as log:
-                self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+            self.start_process(name, *node_options)
+
+    def start_process(self, name: str, *node_options: str) -> None:
+        role, options = ("node", node_options) if name in NODES else ("controller", ())
+        command = ["twinstore", role, "run", "--config", str(self.directory / name / "config.toml"), *options]
+        with (self.directory.parent / f"{name}.log").open("ab") as log:
+            self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
 
     def kill_processes(self, *names: str) -> None:
         for name in names:

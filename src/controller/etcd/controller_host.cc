@@ -31,12 +31,12 @@ Result<std::unique_ptr<ControllerHost>> ControllerHost::start(const std::filesys
   if (!tls) return tl::unexpected(tls.error());
   host->http =
       make_http_client(loop, *tls, {.max_connections_per_origin = 32, .max_waiting_requests_per_origin = 64});
-  auto proxy = EtcdPeerProxy::start(host->config.topology);
+  auto proxy = EtcdPeerProxy::start();
   if (!proxy) return tl::unexpected(proxy.error());
   host->proxy = std::move(*proxy);
-  host->supervisor = std::make_unique<EtcdSupervisor>(host->config, std::move(*directory), loop,
-                                                      host->process->get_transport(), *host->http,
-                                                      host->proxy ? host->proxy->get_port() : 0);
+  host->supervisor =
+      std::make_unique<EtcdSupervisor>(host->config, std::move(*directory), loop,
+                                       host->process->get_transport(), *host->http, host->proxy.get());
   host->process->set_reload_handler(
       std::bind_front(&EtcdSupervisor::reload_credentials, host->supervisor.get()));
 

@@ -21,7 +21,6 @@ struct ControllerHost {
   ProcessConfig config;
   std::unique_ptr<ProcessHost> process;
   std::unique_ptr<HttpClient> http;
-  // May be null.
   std::unique_ptr<EtcdPeerProxy> proxy;
   std::unique_ptr<EtcdSupervisor> supervisor;
   std::unique_ptr<ControlServer> control_server;

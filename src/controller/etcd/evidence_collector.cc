@@ -5,20 +5,13 @@
 #include <algorithm>
 
 namespace twinstore {
-namespace {
-
-constexpr Duration kPresenceTimeout = 1s;
-// Well below etcd's election timeout.
-constexpr Duration kLeaderSilenceTimeout = 200ms;
-
-}  // namespace
 
 void EvidenceCollector::record_status(Time now, const wire::SupervisorStatus& status) {
   controllers_[status.controller()] = {now, status};
 }
 
 void EvidenceCollector::record_relayed_status(Time now, const wire::SupervisorStatus& status) {
-  if (std::ranges::count(topology_.controllers, status.controller(), &ControllerSpec::id) > 0)
+  if (is_controller(status.controller()) && status.controller() <= kLastControllerId)
     relayed_controllers_[status.controller()] = {now, status};
 }
 
@@ -33,14 +26,13 @@ void EvidenceCollector::record_report(Time now, NodeId node, const wire::NodeRep
 
 StartEvidence EvidenceCollector::collect_evidence(Time now, const wire::SupervisorStatus& self) const {
   StartEvidence evidence{.self = self.controller(),
-                         .node_count = topology_.nodes.size(),
+                         .intended_voters = roster_.intended_voters,
+                         .node_count = node_count_,
                          .highest_node_revision = highest_node_revision_};
-  for (const ControllerSpec& controller : topology_.controllers) {
+  for (const ControllerSpec& controller : roster_.controllers)
     evidence.controller_sites[controller.id] = controller.site;
-    const auto record = controllers_.find(controller.id);
-    if (record != controllers_.end() && now - record->second.received_at < kPresenceTimeout) {
-      evidence.present[controller.id] = record->second.status;
-    }
+  for (const auto& [id, record] : controllers_) {
+    if (now - record.received_at < kPresenceTimeout) evidence.present[id] = record.status;
   }
   evidence.present[evidence.self] = self;
   for (const auto& [node, record] : nodes_) {

@@ -2,23 +2,30 @@
 
 #include <map>
 
-#include "common/topology.h"
+#include "controller/etcd/controller_roster.h"
 #include "controller/etcd/start_policy.h"
 #include "twinstore/wire/cluster.pb.h"
 
 namespace twinstore {
 
+// A controller or a node is absent after this long without a message.
+inline constexpr Duration kPresenceTimeout = 1s;
+// The leader may have changed after this long without a status from its controller. Well below etcd's
+// election timeout.
+inline constexpr Duration kLeaderSilenceTimeout = 200ms;
+
 // Remembers the latest message of each other controller and each node.
 class EvidenceCollector {
  public:
-  explicit EvidenceCollector(const Topology& topology) : topology_(topology) {}
+  EvidenceCollector(const ControllerRoster& roster, size_t node_count)
+      : roster_(roster), node_count_(node_count) {}
 
   void record_status(Time now, const wire::SupervisorStatus& status);
-  // For a status that the witness has forwarded.
+  // For a status that a witness has forwarded.
   void record_relayed_status(Time now, const wire::SupervisorStatus& status);
   void record_report(Time now, NodeId node, const wire::NodeReport& report);
   [[nodiscard]] StartEvidence collect_evidence(Time now, const wire::SupervisorStatus& self) const;
-  // Adds the controllers that are heard only through the witness. They receive no grant from this one.
+  // Adds the controllers that are heard only through a witness. They receive no grant from this one.
   [[nodiscard]] StartEvidence add_relayed_statuses(Time now, StartEvidence evidence) const;
   // Whether the controller of member `leader_id` says that it leads, and no other names another leader.
   [[nodiscard]] bool is_leader_settled(Time now, uint64_t leader_id, uint64_t own_member_id) const;
@@ -34,7 +41,9 @@ class EvidenceCollector {
     std::map<DiskId, Incarnation> disk_incarnations;
   };
 
-  const Topology& topology_;
+  const ControllerRoster& roster_;
+  // Of the topology. Only the first start uses it.
+  size_t node_count_;
   std::map<PeerId, ControllerRecord> controllers_;
   std::map<PeerId, ControllerRecord> relayed_controllers_;
   std::map<NodeId, NodeRecord> nodes_;

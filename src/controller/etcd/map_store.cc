@@ -14,6 +14,7 @@ constexpr const char* kSummaryBegin = "twinstore/v1/summary/";
 constexpr const char* kSummaryEnd = "twinstore/v1/summary0";
 constexpr const char* kHeadKey = "twinstore/v1/summary/head";
 constexpr const char* kWinnerKey = "twinstore/v1/summary/winner";
+constexpr const char* kRosterKey = "twinstore/v1/summary/roster";
 constexpr const char* kUpdatesEnd = "twinstore/v1/update0";
 
 constexpr size_t kMaxValueBytes = kMaxEtcdRequestBytes - 4096;
@@ -40,6 +41,7 @@ EtcdTransaction make_head_transaction(Revision revision, uint64_t hash, const wi
     const wire::ClusterSettings& settings = update.settings();
     transaction.puts.push_back(
         {kWinnerKey, settings.has_winner_site() ? std::to_string(settings.winner_site()) : ""});
+    transaction.puts.push_back({kRosterKey, std::to_string(settings.controllers_revision())});
   }
   return transaction;
 }
@@ -72,6 +74,8 @@ Result<MapSummary> decode_summary(const EtcdPage& page) {
           absl::SimpleAtoi(fields.first, &summary.revision) && absl::SimpleAtoi(fields.second, &summary.hash);
     } else if (key == kWinnerKey && !value.empty()) {
       is_valid = absl::SimpleAtoi(value, &summary.winner_site.emplace());
+    } else if (key == kRosterKey) {
+      is_valid = absl::SimpleAtoi(value, &summary.controllers_revision);
     }
     if (!is_valid) return make_error(ErrorCode::kDataLoss, "etcd key {} has a malformed value", key);
   }

@@ -17,12 +17,14 @@ struct MapSummary {
   Revision revision = 0;
   uint64_t hash = 0;
   std::optional<SiteId> winner_site;
+  Revision controllers_revision = 0;
 };
 
 // The cluster map's layout in etcd. load(), commit() and compact() follow MetadataStore's contract.
 //
 //   twinstore/v1/summary/head       "REVISION HASH" of the latest update: what commit() compares
 //   twinstore/v1/summary/winner     the winner site, or empty
+//   twinstore/v1/summary/roster     the settings' controllers_revision; absent is 0
 //   twinstore/v1/update/REVISION    a MapUpdate from pack_update(); the first one is complete
 class MapStore {
  public:

@@ -6,11 +6,16 @@
 #include <algorithm>
 
 #include "controller/etcd/etcd_command.h"
+#include "controller/etcd/voter_record.h"
 
 namespace twinstore {
 namespace {
 
 constexpr Duration kRetryDelay = 300ms;
+// Two supervisor ticks, in which a record reaches the others and their statuses return.
+constexpr Duration kWaitDelay = 100ms;
+constexpr Duration kRecentIndexValidity = 500ms;
+static_assert(kRecentIndexValidity > 2 * kWaitDelay);
 // Well below the delay after which a stopped member may resume.
 constexpr Duration kQuorumTimeout = 500ms;
 
@@ -31,16 +36,18 @@ const wire::SupervisorStatus* MembershipManager::find_joiner_status(const StartE
   return is_same_attempt ? &status->second : nullptr;
 }
 
-void MembershipManager::advance_membership(const StartEvidence& evidence) {
+std::string MembershipManager::get_controller_name(PeerId controller) const {
+  const ControllerSpec* spec = roster_.find_controller(controller);
+  return spec != nullptr ? spec->name : fmt::format("controller {}", controller);
+}
+
+void MembershipManager::advance_membership(const StartEvidence& evidence, bool is_roster_current) {
   const wire::SupervisorStatus* status = find_joiner_status(evidence);
-  if (status != nullptr && status->phase() == wire::MEMBER_PHASE_STOPPED)
+  if (status != nullptr && status->phase() == wire::MEMBER_PHASE_STOPPED && status->is_join_requested())
     return send_replacement_grant(evidence);
   if (joiner_ && !joiner_->is_learner) joiner_.reset();
-  const bool has_work = joiner_ || std::ranges::any_of(evidence.present, [](const auto& controller) {
-                          return controller.second.is_join_requested() ||
-                                 controller.second.phase() == wire::MEMBER_PHASE_JOINING;
-                        });
-  if (!has_work || is_busy_ || runtime_.now() < next_step_at_) return;
+  if (is_busy_ || runtime_.now() < next_step_at_ || !(joiner_ || has_membership_work(evidence))) return;
+  is_roster_current_ = is_roster_current;
   is_busy_ = true;
   evidence_ = evidence;
   // The commit proves a quorum without the members in `evidence` that are stopped, as can_restart() requires.
@@ -64,7 +71,8 @@ void MembershipManager::read_leader_progress(const std::vector<EtcdMember>& memb
     is_busy_ = false;
     if (!leader) return make_step_completion("read the leader's progress")(tl::unexpected(leader.error()));
     decide_restarts(members, *leader);
-    handle_members(members, leader->commit_index);
+    take_step(is_roster_current_ ? plan_step(members, *leader) : MembershipStep(), members,
+              leader->commit_index);
   }));
 }
 
@@ -72,7 +80,7 @@ void MembershipManager::read_leader_progress(const std::vector<EtcdMember>& memb
 // since, the leader has matched more entries than that status reports.
 void MembershipManager::decide_restarts(const std::vector<EtcdMember>& members,
                                         const EtcdLeaderProgress& leader) {
-  for (const ControllerSpec& controller : topology_.controllers) {
+  for (const ControllerSpec& controller : roster_.controllers) {
     const auto found = evidence_.present.find(controller.id);
     if (found == evidence_.present.end()) continue;
     const wire::SupervisorStatus& status = found->second;
@@ -93,70 +101,103 @@ void MembershipManager::decide_restarts(const std::vector<EtcdMember>& members,
   }
 }
 
-void MembershipManager::handle_members(const std::vector<EtcdMember>& members, uint64_t commit_index) {
-  // etcd 3.4 allows one learner.
-  const auto learner = std::ranges::find_if(members, &EtcdMember::is_learner);
-  if (learner != members.end()) return advance_learner(*learner);
-  joiner_.reset();
-  begin_replacement(members, commit_index);
-}
-
-void MembershipManager::advance_learner(const EtcdMember& learner) {
+MembershipStep MembershipManager::plan_step(const std::vector<EtcdMember>& members,
+                                            const EtcdLeaderProgress& leader) {
+  if (runtime_.now() >= recent_index_expires_at_) {
+    recent_index_ = leader.commit_index;
+    recent_index_expires_at_ = runtime_.now() + kRecentIndexValidity;
+  }
+  std::vector<ConfiguredMember> configured;
+  for (const EtcdMember& member : members) {
+    const auto controller = std::ranges::find_if(roster_.controllers, [&](const ControllerSpec& candidate) {
+      return find_etcd_member(members, candidate) == &member;
+    });
+    const auto match_index = leader.match_indexes.find(member.id);
+    configured.push_back({.id = member.id,
+                          .controller = controller == roster_.controllers.end() ? 0 : controller->id,
+                          .is_learner = member.is_learner,
+                          .is_acknowledging = match_index != leader.match_indexes.end() &&
+                                              match_index->second >= recent_index_});
+  }
   const wire::SupervisorStatus* status = find_joiner_status(evidence_);
-  if (status == nullptr || joiner_->member_id != learner.id) {
+  if (status == nullptr || std::ranges::none_of(members, &EtcdMember::is_learner)) {
     joiner_.reset();
-    client_.remove_member(learner.id,
-                          make_step_completion("remove the abandoned learner " + learner.peer_url));
-  } else if (status->member_id() == learner.id && status->applied_index() >= joiner_->required_index) {
-    client_.promote_learner(learner.id, make_step_completion("promote the learner " + learner.peer_url));
+    return plan_membership_step(evidence_, configured, {});
+  }
+  const bool is_caught_up =
+      status->member_id() == joiner_->member_id && status->applied_index() >= joiner_->required_index;
+  return plan_membership_step(evidence_, configured, {joiner_->member_id, is_caught_up});
+}
+
+void MembershipManager::take_step(MembershipStep step, std::vector<EtcdMember> members,
+                                  uint64_t commit_index) {
+  const std::string name = get_controller_name(step.controller);
+  switch (step.action) {
+    case MembershipAction::kWait:
+      next_step_at_ = std::max(next_step_at_, runtime_.now() + kWaitDelay);
+      return;
+    case MembershipAction::kWriteRecord:
+      return write_record(std::move(step.record), commit_index);
+    case MembershipAction::kAddLearner:
+    case MembershipAction::kAddVoter:
+      return add_member(step.controller, members, step.action == MembershipAction::kAddLearner);
+    case MembershipAction::kPromoteLearner:
+      return client_.promote_learner(step.member_id, make_step_completion("promote the learner " + name));
+    case MembershipAction::kRemoveMember:
+      joiner_.reset();
+      return client_.remove_member(step.member_id, make_step_completion("remove the member of " + name));
+    case MembershipAction::kTransferLeadership:
+      return client_.transfer_leadership(evidence_.present.at(step.controller).member_id(),
+                                         make_step_completion("hand the leadership to " + name));
+    case MembershipAction::kReplaceVoter:
+      std::erase_if(members, [&](const EtcdMember& member) { return member.id == step.member_id; });
+      return client_.remove_member(
+          step.member_id, lifetime_.bind([this, controller = step.controller, members,
+                                          done = make_step_completion("remove the stopped member " + name)](
+                                             const Result<>& result) {
+            done(result);
+            if (result) add_member(controller, members, /*is_learner=*/false);
+          }));
   }
 }
 
-void MembershipManager::begin_replacement(std::vector<EtcdMember> members, uint64_t commit_index) {
-  std::vector<const ControllerSpec*> candidates;
-  size_t live_count = 0;
-  for (const ControllerSpec& controller : topology_.controllers) {
-    const auto status = evidence_.present.find(controller.id);
-    if (status == evidence_.present.end()) continue;
-    // A joining etcd exits if the membership differs from that in its grant.
-    if (status->second.phase() == wire::MEMBER_PHASE_JOINING) return;
-    if (status->second.is_join_requested() && status->second.needs_replacement())
-      candidates.push_back(&controller);
-    if (status->second.has_quorum()) ++live_count;
+// Each step commits before it reads `commit_index`, so no two records of a generation have the same index.
+void MembershipManager::write_record(wire::SupervisorState record, uint64_t commit_index) {
+  record.set_generation(evidence_.present.at(evidence_.self).state().generation());
+  record.set_voter_record_index(commit_index);
+  std::string description = fmt::format("record {} voters", record.voters_size());
+  if (const PeerId changing = get_changing_voter(record); changing != 0) {
+    description += fmt::format(", and that {} is {}", get_controller_name(changing),
+                               record.joining_voter() != 0 ? "joining" : "leaving");
   }
-  if (candidates.empty()) return;
-  // Completes an interrupted replacement before it removes another voter; then the witness goes first.
-  const ControllerSpec& controller = *std::ranges::max(candidates, {}, [&](const ControllerSpec* candidate) {
-    return std::pair(find_etcd_member(members, *candidate) == nullptr, candidate->site == kWitnessSite);
-  });
-
-  const EtcdMember* member = find_etcd_member(members, controller);
-  if (member == nullptr) return add_member(controller, members, commit_index);
-  if (live_count < (members.size() - 1) / 2 + 1) return;
-  const uint64_t member_id = member->id;
-  std::erase_if(members, [&](const EtcdMember& other) { return other.id == member_id; });
-  const Completion<> done = make_step_completion("remove the stopped member " + controller.name);
-  client_.remove_member(member_id, lifetime_.bind([this, &controller, members, done](const Result<>& result) {
-    done(result);
-    if (result) add_member(controller, members, /*enlargement_index=*/0);
-  }));
+  // A member resumes only on a log that is committed up to the record's index, and etcd syncs a commit index
+  // only together with a later entry.
+  client_.commit_barrier(
+      kQuorumTimeout,
+      lifetime_.bind([this, record = std::move(record),
+                      done = make_step_completion(std::move(description))](const Result<>& result) {
+        if (result) write_record_(record);
+        done(result);
+      }));
 }
 
-void MembershipManager::add_member(const ControllerSpec& controller, const std::vector<EtcdMember>& members,
-                                   uint64_t enlargement_index) {
-  std::vector entries = {format_cluster_entry(controller.name, get_etcd_peer_url(controller))};
+void MembershipManager::add_member(PeerId controller, const std::vector<EtcdMember>& members,
+                                   bool is_learner) {
+  const ControllerSpec* spec = roster_.find_controller(controller);
+  // The roster has changed during this step.
+  if (spec == nullptr) return;
+  std::vector entries = {format_cluster_entry(spec->name, get_etcd_peer_url(*spec))};
   // etcd matches the other entries by URL, and needs only distinct names for them.
   for (const EtcdMember& member : members)
     entries.push_back(format_cluster_entry(fmt::format("{:x}", member.id), member.peer_url));
-  const Joiner joiner{.controller = controller.id,
-                      .attempt_id = evidence_.present.at(controller.id).attempt_id(),
-                      .is_learner = members.size() % 2 == 1,
+  const Joiner joiner{.controller = controller,
+                      .attempt_id = evidence_.present.at(controller).attempt_id(),
+                      .is_learner = is_learner,
                       .required_index = evidence_.present.at(evidence_.self).applied_index(),
-                      .initial_cluster = absl::StrJoin(entries, ","),
-                      .enlargement_index = enlargement_index};
-  const Completion<> done = make_step_completion(
-      fmt::format("add the {} {}", joiner.is_learner ? "learner" : "voter", controller.name));
-  client_.add_member(get_etcd_peer_url(controller), joiner.is_learner,
+                      .initial_cluster = absl::StrJoin(entries, ",")};
+  const Completion<> done =
+      make_step_completion(fmt::format("add the {} {}", is_learner ? "learner" : "voter", spec->name));
+  client_.add_member(get_etcd_peer_url(*spec), is_learner,
                      lifetime_.bind([this, joiner, done](const Result<uint64_t>& member_id) {
                        done(member_id.map([&](uint64_t id) {
                          joiner_.emplace(joiner).member_id = id;
@@ -169,14 +210,11 @@ void MembershipManager::send_replacement_grant(const StartEvidence& evidence) {
   wire::JoinGrant grant;
   grant.set_attempt_id(joiner_->attempt_id);
   grant.set_initial_cluster(joiner_->initial_cluster);
-  grant.mutable_state()->set_enlargement_index(joiner_->enlargement_index);
   send_grant(evidence, joiner_->controller, std::move(grant));
 }
 
 void MembershipManager::send_grant(const StartEvidence& evidence, PeerId controller, wire::JoinGrant grant) {
-  wire::SupervisorState state = evidence.present.at(evidence.self).state();
-  state.set_enlargement_index(std::max(state.enlargement_index(), grant.state().enlargement_index()));
-  *grant.mutable_state() = std::move(state);
+  *grant.mutable_state() = evidence.present.at(evidence.self).state();
   wire::PeerMessage message;
   *message.mutable_join_grant() = std::move(grant);
   transport_.send(controller, Lane::kControl, std::move(message));

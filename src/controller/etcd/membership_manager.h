@@ -1,26 +1,34 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
-#include "common/topology.h"
 #include "common/transport.h"
+#include "controller/etcd/controller_roster.h"
 #include "controller/etcd/etcd_client.h"
-#include "controller/etcd/start_policy.h"
+#include "controller/etcd/membership_policy.h"
 
 namespace twinstore {
 
-// Runs beside the etcd leader, and lets stopped members start. A member whose log passes can_restart() keeps
-// its data and identity. Any other is replaced, one at a time. A replacement has a new Raft identity, so what
-// its disk held, or forgot, does not matter. It is added as a voter directly after the removal, because four
-// voters would not survive the loss of a site. Only a member that enlarges the quorum, as after a forced
-// recovery, first catches up as a learner.
+// Runs beside the etcd leader. It lets stopped members start, and carries out plan_membership_step(). A
+// member whose log passes can_restart() keeps its data and identity. Any other is replaced, one at a time. A
+// replacement has a new Raft identity, so what its disk held, or forgot, does not matter.
 class MembershipManager {
  public:
-  MembershipManager(Runtime& runtime, Transport& transport, EtcdClient& client, const Topology& topology)
-      : runtime_(runtime), transport_(transport), client_(client), topology_(topology) {}
+  // Durably merges a state with a new voter record into this supervisor's.
+  using RecordWriter = std::function<void(const wire::SupervisorState&)>;
 
-  // Takes the next step, unless one is in progress. Call periodically while this member leads.
-  void advance_membership(const StartEvidence& evidence);
+  MembershipManager(Runtime& runtime, Transport& transport, EtcdClient& client,
+                    const ControllerRoster& roster, RecordWriter write_record)
+      : runtime_(runtime),
+        transport_(transport),
+        client_(client),
+        roster_(roster),
+        write_record_(std::move(write_record)) {}
+
+  // Takes the next step, unless one is in progress. Call periodically while this member leads. Unless
+  // `is_roster_current`, it only restarts members.
+  void advance_membership(const StartEvidence& evidence, bool is_roster_current);
 
  private:
   // The member that this process has added last, until it has started or, as a learner, is promoted.
@@ -32,20 +40,18 @@ class MembershipManager {
     // The leader's applied index when the member was added.
     uint64_t required_index = 0;
     std::string initial_cluster{};
-    // See SupervisorState. 0 if the member takes the place of one that was just removed.
-    uint64_t enlargement_index = 0;
   };
 
   // Null if the joiner's controller is absent, or has begun another attempt.
   [[nodiscard]] const wire::SupervisorStatus* find_joiner_status(const StartEvidence& evidence) const;
+  [[nodiscard]] std::string get_controller_name(PeerId controller) const;
   void list_members();
   void read_leader_progress(const std::vector<EtcdMember>& members);
   void decide_restarts(const std::vector<EtcdMember>& members, const EtcdLeaderProgress& leader);
-  void handle_members(const std::vector<EtcdMember>& members, uint64_t commit_index);
-  void advance_learner(const EtcdMember& learner);
-  void begin_replacement(std::vector<EtcdMember> members, uint64_t commit_index);
-  void add_member(const ControllerSpec& controller, const std::vector<EtcdMember>& members,
-                  uint64_t enlargement_index);
+  MembershipStep plan_step(const std::vector<EtcdMember>& members, const EtcdLeaderProgress& leader);
+  void take_step(MembershipStep step, std::vector<EtcdMember> members, uint64_t commit_index);
+  void write_record(wire::SupervisorState record, uint64_t commit_index);
+  void add_member(PeerId controller, const std::vector<EtcdMember>& members, bool is_learner);
   void send_replacement_grant(const StartEvidence& evidence);
   void send_grant(const StartEvidence& evidence, PeerId controller, wire::JoinGrant grant);
   Completion<> make_step_completion(std::string description);
@@ -53,9 +59,16 @@ class MembershipManager {
   Runtime& runtime_;
   Transport& transport_;
   EtcdClient& client_;
-  const Topology& topology_;
+  const ControllerRoster& roster_;
+  RecordWriter write_record_;
+  // These two are of the step in progress.
   StartEvidence evidence_;
+  bool is_roster_current_ = false;
   std::optional<Joiner> joiner_;
+  // The entry that a member must have to count as acknowledging. It is kept for several steps, so that
+  // distant members have time to.
+  uint64_t recent_index_ = 0;
+  Time recent_index_expires_at_{};
   bool is_busy_ = false;
   Time next_step_at_{};
   Lifetime lifetime_;

@@ -119,23 +119,26 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
 
 }  // namespace
 
-EtcdPeerProxy::EtcdPeerProxy(std::set<std::string> targets)
-    : targets_(std::move(targets)), listener_(loop_, [this](AcceptedSocket socket) {
+EtcdPeerProxy::EtcdPeerProxy()
+    : listener_(loop_, [this](AcceptedSocket socket) {
         if (tunnel_counter_.use_count() <= kMaxTunnelCount)
           std::make_shared<Tunnel>(loop_, std::move(socket), tunnel_counter_)->read_request(targets_);
       }) {}
 
-Result<std::unique_ptr<EtcdPeerProxy>> EtcdPeerProxy::start(const Topology& topology) {
+void EtcdPeerProxy::set_targets(const std::vector<ControllerSpec>& controllers) {
   std::set<std::string> targets;
-  for (const ControllerSpec& controller : topology.controllers) {
-    const std::string host = parse_address(controller.etcd_peer_address).value().host;
-    if (is_ip_address(host)) continue;
+  for (const ControllerSpec& controller : controllers) {
+    const Result<Address> address = parse_address(controller.etcd_peer_address);
+    if (!address || is_ip_address(address->host)) continue;
     targets.insert(controller.etcd_peer_address);
     // The first dial may come only after the name servers have failed.
-    std::ignore = HostCache::get_instance().find_addresses(host);
+    std::ignore = HostCache::get_instance().find_addresses(address->host);
   }
-  if (targets.empty()) return nullptr;
-  std::unique_ptr<EtcdPeerProxy> proxy(new EtcdPeerProxy(std::move(targets)));
+  loop_.post([this, targets = std::move(targets)] { targets_ = targets; });
+}
+
+Result<std::unique_ptr<EtcdPeerProxy>> EtcdPeerProxy::start() {
+  std::unique_ptr<EtcdPeerProxy> proxy(new EtcdPeerProxy());
   if (const Result<> result = proxy->listener_.listen("127.0.0.1:0"); !result)
     return tl::unexpected(result.error());
   proxy->port_ = proxy->listener_.get_port();

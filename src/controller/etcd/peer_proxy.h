@@ -12,17 +12,19 @@ namespace twinstore {
 // would need a name server for every connection; the proxy uses HostCache. TLS stays end to end.
 class EtcdPeerProxy {
  public:
-  // Starts a thread. Returns null if no `etcd_peer_address` of `topology` has a DNS name.
-  static Result<std::unique_ptr<EtcdPeerProxy>> start(const Topology& topology);
+  // Starts a thread. It runs even if no peer has a name, because one that has may be added later.
+  static Result<std::unique_ptr<EtcdPeerProxy>> start();
   ~EtcdPeerProxy();
 
+  // From now on it dials each `etcd_peer_address` of `controllers` that has a DNS name, and nothing else.
+  void set_targets(const std::vector<ControllerSpec>& controllers);
   [[nodiscard]] uint16_t get_port() const { return port_; }
 
  private:
-  explicit EtcdPeerProxy(std::set<std::string> targets);
+  EtcdPeerProxy();
 
-  // The only host:port values that are dialled.
-  const std::set<std::string> targets_;
+  // Only the proxy's thread uses it.
+  std::set<std::string> targets_;
   // Each open tunnel holds a copy.
   const std::shared_ptr<int> tunnel_counter_ = std::make_shared<int>();
   EventLoop loop_;

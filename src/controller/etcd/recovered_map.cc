@@ -86,6 +86,11 @@ wire::MapUpdate make_recovered_map(const ClusterMap& base, const std::map<DiskId
   const Revision revision = std::max(generation * kRevisionsPerSecond, base.get_revision() + kMinIncrement);
   wire::MapUpdate update = base.make_complete_update();
   update.clear_ancestor_hashes();
+  // The pinned site may be the lost one.
+  if (update.settings().has_quorum_pin()) {
+    update.mutable_settings()->clear_quorum_pin();
+    update.mutable_settings()->set_controllers_revision(revision);
+  }
   const std::set<DiskId> possible_members = list_possible_members(base, incarnations);
   for (wire::DiskInfo& row : *update.mutable_disks()) {
     if (row.inventory_revision() == 0) row.set_recovered_incarnation_revision(row.incarnation_revision());

@@ -1,8 +1,12 @@
 #include "controller/etcd/start_policy.h"
 
 #include <algorithm>
-#include <set>
+#include <functional>
+#include <iterator>
 #include <tuple>
+
+#include "cluster/controller_votes.h"
+#include "controller/etcd/voter_record.h"
 
 namespace twinstore {
 namespace {
@@ -18,41 +22,67 @@ uint64_t get_progress(const Status* status) {
   return is_verified(status) ? status->applied_index() : status->log_index();
 }
 
-// The present controllers, as far as they belong to the highest generation.
+using Statuses = std::vector<const Status*>;
+
+size_t count_members(const Statuses& statuses, const VoterSet& voters) {
+  return std::ranges::count_if(statuses,
+                               [&](const Status* status) { return voters.contains(status->controller()); });
+}
+
+// The present controllers, as far as they belong to the highest generation. Each rule must hold in every
+// configuration that the latest voter record allows.
 struct Census {
   explicit Census(const StartEvidence& evidence) : generation(find_highest_generation(evidence)) {
+    wire::SupervisorState record;
     for (const auto& [id, status] : evidence.present) {
-      if (has_current_data(evidence, status)) holders.push_back(&status);
+      if (has_current_data(evidence, status)) sources.push_back(&status);
       if (status.state().generation() != generation) continue;
-      if (status.has_quorum()) ++live_count;
-      if (status.phase() == wire::MEMBER_PHASE_JOINING) ++joining_count;
-      admitted.insert(status.state().admitted_controllers().begin(),
-                      status.state().admitted_controllers().end());
+      if (status.has_quorum()) live.push_back(&status);
+      if (status.phase() == wire::MEMBER_PHASE_JOINING) joining.push_back(&status);
+      merge_voter_record(status.state(), record);
     }
-    quorum = admitted.size() / 2 + 1;
+    configurations = list_configurations(record);
+    // A log from before the record may know a smaller quorum, in which it could win without the latest log.
+    std::ranges::copy_if(sources, std::back_inserter(holders), [&](const Status* status) {
+      return is_voter(status->controller()) &&
+             (is_verified(status) || status->log_commit_index() >= record.voter_record_index());
+    });
     // A member that was removed or is damaged cannot run, however late its log, so it counts as absent if the
     // others suffice.
-    std::vector<const Status*> runnable = holders;
-    std::erase_if(runnable, [](const Status* status) {
+    const auto is_unable_to_run = [](const Status* status) {
       return status->needs_replacement() && status->phase() == wire::MEMBER_PHASE_STOPPED;
-    });
-    if (can_detect_rollback(runnable.size())) holders = std::move(runnable);
+    };
+    Statuses runnable = holders;
+    std::erase_if(runnable, is_unable_to_run);
+    if (can_detect_rollback(runnable)) holders = std::move(runnable);
   }
 
-  // Any past quorum has two members among this many holders, so one rolled-back member loses nothing.
-  [[nodiscard]] bool can_detect_rollback(size_t holder_count) const {
-    return holder_count >= std::min(admitted.size(), admitted.size() - quorum + 2);
+  [[nodiscard]] bool is_voter(PeerId controller) const { return configurations.back().contains(controller); }
+  [[nodiscard]] size_t get_quorum() const { return get_quorum_size(configurations.back().size()); }
+
+  [[nodiscard]] bool is_quorum(const Statuses& members) const {
+    return std::ranges::all_of(configurations, [&](const VoterSet& voters) {
+      return count_members(members, voters) >= get_quorum_size(voters.size());
+    });
+  }
+
+  // Any past quorum has two of `members`, so one rolled-back member loses nothing.
+  [[nodiscard]] bool can_detect_rollback(const Statuses& members) const {
+    return std::ranges::all_of(configurations, [&](const VoterSet& voters) {
+      return count_members(members, voters) >=
+             std::min(voters.size(), voters.size() + 2 - get_quorum_size(voters.size()));
+    });
   }
 
   uint64_t generation;
-  // The members that hold data.
-  std::vector<const Status*> holders;
-  std::set<PeerId> admitted;
-  size_t quorum = 0;
+  std::vector<VoterSet> configurations;
+  // The members that hold data, and the voters among them that may run on it.
+  Statuses sources;
+  Statuses holders;
   // The members that belong to a quorum now.
-  size_t live_count = 0;
+  Statuses live;
   // Members that a quorum has started. They may vote, and their logs are unknown.
-  size_t joining_count = 0;
+  Statuses joining;
 };
 
 StartDecision decide_bootstrap(const StartEvidence& evidence) {
@@ -81,8 +111,7 @@ bool is_confirmed(const StartEvidence& evidence) {
 
 // Returns the rule that lets a majority of holders resume, or null.
 const char* find_resume_rule(const StartEvidence& evidence, const Census& census) {
-  if (census.can_detect_rollback(census.holders.size()))
-    return "enough members are present to detect a rollback";
+  if (census.can_detect_rollback(census.holders)) return "enough members are present to detect a rollback";
   // Any one of a bare majority may be the only holder of an entry that it committed with the absent members.
   if (std::ranges::all_of(census.holders, &Status::is_log_trusted)) return "no controller has restarted";
   return is_confirmed(evidence) ? "an operator confirmed the restart" : nullptr;
@@ -110,12 +139,16 @@ bool is_lagging(const Status* status, const std::vector<const Status*>& members)
   });
 }
 
-// Whether a quorum of `voters` lacks entries that another of them holds. South wins a link cut, and the
+// Whether a quorum of `voters` lacks entries that another of them holds. South wins a link cut, and the only
 // witness is rolled back: all five are present, yet North and the witness would fork the map.
 bool can_elect_stale_leader(const std::vector<const Status*>& voters, const Census& census) {
-  const size_t lagging_count =
-      std::ranges::count_if(voters, [&](const Status* status) { return is_lagging(status, voters); });
-  return lagging_count > 0 && lagging_count + census.joining_count >= census.quorum;
+  Statuses lagging = voters;
+  std::erase_if(lagging, [&](const Status* status) { return !is_lagging(status, voters); });
+  return std::ranges::any_of(census.configurations, [&](const VoterSet& configuration) {
+    const size_t lagging_count = count_members(lagging, configuration);
+    return lagging_count > 0 && lagging_count + count_members(census.joining, configuration) >=
+                                    get_quorum_size(configuration.size());
+  });
 }
 
 // The members that run during a resumption: those that never stopped, then the restarted ones with the
@@ -134,12 +167,20 @@ std::vector<const Status*> select_voters(const Census& census) {
   });
   // Running members that are a quorum by count are partitioned from each other, and need one more.
   const size_t running_count = std::ranges::count_if(voters, is_verified);
-  voters.resize(std::min(voters.size(), std::max(census.quorum, running_count + 1)));
-  return voters;
+  Statuses selected;
+  for (const Status* status : voters) {
+    if (selected.size() > running_count && census.is_quorum(selected)) break;
+    selected.push_back(status);
+  }
+  // A quorum of the larger of two configurations may hold a stale quorum of the smaller one. That one starts
+  // first then, and catches up even if etcd turns out to need another member.
+  const size_t min_count = std::max(get_quorum_size(census.configurations.front().size()), running_count + 1);
+  if (selected.size() > min_count && can_elect_stale_leader(selected, census)) selected.pop_back();
+  return selected;
 }
 
 Result<> check_quorum_is_lost(const Census& census) {
-  if (census.live_count == 0) return {};
+  if (census.live.empty()) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "a quorum is alive, and it starts stopped members automatically");
 }
@@ -178,24 +219,28 @@ bool can_restart(const StartEvidence& evidence, const Status& status, const Etcd
   // its next heartbeat commits whatever the member holds at that index.
   const uint64_t shared_index =
       status.log_term() == leader.term ? status.log_index() : status.log_commit_index();
-  // In an earlier, smaller membership, the member could win an election without the quorum that committed.
+  // Among earlier voters, the member could win an election without the quorum that committed.
   return shared_index >= match_index->second &&
-         status.log_commit_index() >= evidence.present.at(evidence.self).state().enlargement_index();
+         status.log_commit_index() >= evidence.present.at(evidence.self).state().voter_record_index();
 }
 
 StartDecision decide_start(const StartEvidence& evidence) {
   const Census census(evidence);
   const Status& self = evidence.present.at(evidence.self);
-  if (census.live_count > 0)
+  if (census.generation > 0 && !census.is_voter(evidence.self) &&
+      !evidence.intended_voters.contains(evidence.self)) {
+    return {StartAction::kWait, "it has no vote, because it is removed or the quorum is pinned to others"};
+  }
+  if (!census.live.empty())
     return {StartAction::kJoin, "a quorum is alive and will restart or replace this member"};
   if (census.generation == 0) return decide_bootstrap(evidence);
-  if (census.holders.size() < census.quorum) {
+  if (!census.is_quorum(census.holders)) {
     return {StartAction::kWait,
             fmt::format("{} reachable members hold data and a quorum is {}; start the others, or if they "
                         "are lost run `twinstore controller recover`",
-                        census.holders.size(), census.quorum)};
+                        census.holders.size(), census.get_quorum())};
   }
-  if (!has_current_data(evidence, self)) {
+  if (std::ranges::count(census.holders, &self) == 0) {
     return {StartAction::kWait, "this member holds no current data, and joins once the others have a quorum"};
   }
   const char* rule = find_resume_rule(evidence, census);
@@ -226,7 +271,7 @@ StartDecision decide_start(const StartEvidence& evidence) {
 Result<> check_restart_confirmation(const StartEvidence& evidence) {
   const Census census(evidence);
   if (Result<> result = check_quorum_is_lost(census); !result) return result;
-  if (census.generation > 0 && census.holders.size() >= census.quorum) return {};
+  if (census.generation > 0 && census.is_quorum(census.holders)) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "the {} reachable members that hold data are no quorum; start more, or run `twinstore "
                     "controller recover`",
@@ -246,7 +291,7 @@ Result<> check_forced_recovery(const StartEvidence& evidence) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "no node reports, so the latest map revision is unknown; start the surviving nodes");
   }
-  if (census.holders.empty()) {
+  if (census.sources.empty()) {
     if (evidence.loaded_node_revision > 0 &&
         evidence.loaded_node_revision == evidence.highest_node_revision) {
       return {};
@@ -254,7 +299,7 @@ Result<> check_forced_recovery(const StartEvidence& evidence) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "no reachable controller holds data, and no running node holds the latest map");
   }
-  std::vector<const Status*> sources = census.holders;
+  std::vector<const Status*> sources = census.sources;
   std::erase_if(sources,
                 [&](const Status* status) { return status != &self && status->needs_replacement(); });
   const auto is_behind = [&](const Status* status) { return is_lagging(status, sources); };
@@ -265,11 +310,12 @@ Result<> check_forced_recovery(const StartEvidence& evidence) {
 
 Result<> check_replacement(const StartEvidence& evidence) {
   const Census census(evidence);
-  const size_t other_count = census.live_count - (evidence.present.at(evidence.self).has_quorum() ? 1 : 0);
-  if (other_count >= census.quorum) return {};
+  Statuses others = census.live;
+  std::erase(others, &evidence.present.at(evidence.self));
+  if (census.is_quorum(others)) return {};
   return make_error(ErrorCode::kFailedPrecondition,
-                    "{} other members are in the quorum, and a replacement needs {}", other_count,
-                    census.quorum);
+                    "{} other members are in the quorum, and a replacement needs {}", others.size(),
+                    census.get_quorum());
 }
 
 }  // namespace twinstore

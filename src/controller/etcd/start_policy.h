@@ -3,6 +3,7 @@
 // When a stopped etcd member may start (C10). docs/controllers.md explains the rules.
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,9 +20,10 @@ inline constexpr uint64_t kResumeStallMillis = 10000;
 // What one supervisor knows at one instant.
 struct StartEvidence {
   PeerId self = 0;
-  // Every controller of the topology.
+  // These two are from the ControllerRoster.
   std::map<PeerId, SiteId> controller_sites;
-  // The controllers that were heard from recently, `self` included.
+  std::set<PeerId> intended_voters;
+  // The controllers that were heard from recently, `self` included. An outdated roster may lack some.
   std::map<PeerId, wire::SupervisorStatus> present;
   size_t node_count = 0;
   // The nodes that reported recently.

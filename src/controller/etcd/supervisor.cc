@@ -9,18 +9,26 @@
 #include "common/check.h"
 #include "controller/etcd/etcd_credentials.h"
 #include "controller/etcd/etcd_preflight.h"
+#include "controller/etcd/voter_record.h"
 
 namespace twinstore {
 namespace {
 
 constexpr Duration kTickInterval = 50ms;
-// A status request costs etcd about 3 ms of CPU, so it is frequent only while the leader may change.
+// A status that has not changed is repeated this often, except by the leader's supervisor, whose silence is
+// the first sign of an election.
+constexpr Duration kStatusRepeatInterval = 200ms;
+static_assert(4 * kStatusRepeatInterval < kPresenceTimeout && 4 * kTickInterval <= kLeaderSilenceTimeout);
+// A status request costs etcd 1 ms of CPU, and a linearizable read costs all members together 2.5 ms. Both
+// are frequent only while the leader may change.
 constexpr Duration kStatusInterval = 25ms;
 constexpr Duration kSettledStatusInterval = 250ms;
 constexpr Duration kSummaryInterval = 100ms;
+constexpr Duration kSettledSummaryInterval = 400ms;
 constexpr Duration kProbeTimeout = 500ms;
 // How long a successful probe counts.
 constexpr Duration kProbeValidity = 1s;
+static_assert(kSettledSummaryInterval + kSummaryInterval + kProbeTimeout <= kProbeValidity);
 // Longer than an election and than a new connection between supervisors, so that neither is taken for the
 // loss of the quorum.
 constexpr Duration kResumeDelay = 1500ms;
@@ -39,12 +47,6 @@ constexpr int kFirstSignalExitCode = 128;
 // both, its exit may be due to ENOSPC.
 constexpr uintmax_t kLogSegmentBytes = 64'000'000;
 
-bool add_admitted_controller(wire::SupervisorState& state, PeerId controller) {
-  if (std::ranges::count(state.admitted_controllers(), controller) > 0) return false;
-  state.add_admitted_controllers(controller);
-  return true;
-}
-
 bool is_leader_controller_present(const StartEvidence& evidence) {
   const uint64_t leader_id = evidence.present.at(evidence.self).leader_id();
   return leader_id == 0 || std::ranges::any_of(evidence.present, [&](const auto& controller) {
@@ -52,13 +54,18 @@ bool is_leader_controller_present(const StartEvidence& evidence) {
          });
 }
 
-// The controller in the quorum that acts for a silent leader: the witness, else the highest id.
+bool is_witness(const StartEvidence& evidence, PeerId controller) {
+  const auto site = evidence.controller_sites.find(controller);
+  return site != evidence.controller_sites.end() && site->second == kWitnessSite;
+}
+
+// The controller in the quorum that acts for a silent leader: the witness with the highest id, else any
+// other.
 PeerId select_substitute(const StartEvidence& evidence) {
   return std::ranges::max_element(evidence.present, {},
                                   [&](const auto& controller) {
                                     const auto& [id, status] = controller;
-                                    return std::tuple(status.has_quorum(),
-                                                      evidence.controller_sites.at(id) == kWitnessSite, id);
+                                    return std::tuple(status.has_quorum(), is_witness(evidence, id), id);
                                   })
       ->first;
 }
@@ -66,25 +73,34 @@ PeerId select_substitute(const StartEvidence& evidence) {
 }  // namespace
 
 EtcdSupervisor::EtcdSupervisor(const ProcessConfig& config, std::unique_ptr<MemberDirectory> directory,
-                               Runtime& runtime, Transport& transport, HttpClient& http, uint16_t proxy_port)
+                               Runtime& runtime, Transport& transport, HttpClient& http, EtcdPeerProxy* proxy)
     : config_(config),
       id_(get_controller_spec(config).id),
-      proxy_port_(proxy_port),
+      proxy_(proxy),
+      roster_(make_controller_roster(config.topology)),
       directory_(std::move(directory)),
       runtime_(runtime),
       transport_(transport),
       client_(http, get_etcd_client_url(get_controller_spec(config))),
       store_(runtime, client_),
-      collector_(config.topology),
-      membership_(runtime, transport, client_, config.topology),
+      collector_(roster_, config.topology.nodes.size()),
+      membership_(runtime, transport, client_, roster_, std::bind_front(&EtcdSupervisor::adopt_state, this)),
       space_(runtime, client_),
       sync_monitor_(runtime, client_),
       attempt_id_(runtime.generate_random()),
       wal_(read_etcd_wal(directory_->get_etcd_path())),
       decided_at_(runtime.now()) {
   reload_credentials();
+  if (proxy_ != nullptr) proxy_->set_targets(roster_.controllers);
   runtime_.post(lifetime_.bind([this] { run_tick(); }));
 }
+
+void EtcdSupervisor::set_controllers(const wire::ClusterSettings& settings) {
+  roster_ = make_controller_roster(config_.topology, settings);
+  if (proxy_ != nullptr) proxy_->set_targets(roster_.controllers);
+}
+
+std::set<PeerId> EtcdSupervisor::list_voters() const { return list_possible_voters(directory_->get_state()); }
 
 void EtcdSupervisor::reload_credentials() {
   const Result<> installed = install_etcd_credentials(config_);
@@ -201,13 +217,25 @@ void EtcdSupervisor::run_tick() {
     supervise_verified_member(evidence);
   }
 
-  wire::PeerMessage message;
-  *message.mutable_supervisor_status() = make_status();
-  for (const ControllerSpec& controller : config_.topology.controllers) {
-    if (controller.id != id_) transport_.send(controller.id, Lane::kControl, message);
-  }
+  send_status(evidence);
   rotate_etcd_log(get_etcd_log_path(config_));
   runtime_.schedule(kTickInterval, lifetime_.bind([this] { run_tick(); }));
+}
+
+void EtcdSupervisor::send_status(const StartEvidence& evidence) {
+  wire::PeerMessage message;
+  *message.mutable_supervisor_status() = make_status();
+  const std::string bytes = message.SerializeAsString();
+  if (std::exchange(sent_status_, bytes) == bytes && runtime_.now() < next_status_at_ && !is_member_leader())
+    return;
+  next_status_at_ = runtime_.now() + kStatusRepeatInterval;
+  // A controller that an outdated roster lacks is answered on the connection that it has dialled.
+  std::set<PeerId> receivers;
+  for (const auto& [id, site] : evidence.controller_sites) receivers.insert(id);
+  for (const auto& [id, status] : evidence.present) receivers.insert(id);
+  for (const PeerId receiver : receivers) {
+    if (receiver != id_) transport_.send(receiver, Lane::kControl, message);
+  }
 }
 
 void EtcdSupervisor::handle_member_exit(int exit_code) {
@@ -234,11 +262,13 @@ void EtcdSupervisor::supervise_unverified_member(const StartEvidence& evidence) 
 }
 
 void EtcdSupervisor::supervise_verified_member(const StartEvidence& evidence) {
-  sync_monitor_.sample_syncs();
+  sync_monitor_.sample_syncs(member_->status.applied_index);
   if (evidence.present.at(id_).has_quorum()) {
     member_->hung_tick_count = 0;
     space_.reclaim_space(member_->status);
-    if (is_member_leader()) membership_.advance_membership(evidence);
+    // With an outdated roster, a new leader would undo the changes of its predecessor.
+    if (is_member_leader())
+      membership_.advance_membership(evidence, roster_.revision == member_->summary.controllers_revision);
     return;
   }
   // A member that answers, and lacks a quorum because the others do, has nothing to gain from a restart.
@@ -291,7 +321,8 @@ void EtcdSupervisor::consider_start(const StartEvidence& evidence) {
 std::string EtcdSupervisor::make_initial_cluster() const {
   std::vector<std::string> entries;
   for (const ControllerSpec& controller : config_.topology.controllers) {
-    if (directory_->get_state().is_recovering() && controller.id != id_) continue;
+    // An added controller may have the address of a removed one, which stays in the topology.
+    if (directory_->get_state().generation() > 0 && controller.id != id_) continue;
     entries.push_back(format_cluster_entry(controller.name, get_etcd_peer_url(controller)));
   }
   return absl::StrJoin(entries, ",");
@@ -299,7 +330,7 @@ std::string EtcdSupervisor::make_initial_cluster() const {
 
 void EtcdSupervisor::start_member(wire::MemberPhase phase, EtcdLaunch launch) {
   launch.generation = std::max<uint64_t>(directory_->get_state().generation(), 1);
-  launch.proxy_port = proxy_port_;
+  launch.proxy_port = proxy_ != nullptr ? proxy_->get_port() : 0;
   auto process = ChildProcess::start(make_etcd_command(config_, directory_->get_etcd_path(), launch));
   if (!process) return stop_member(process.error().message);
   spdlog::info("etcd member started as process {} in phase {}", (*process)->get_pid(),
@@ -357,8 +388,17 @@ void EtcdSupervisor::poll_status() {
 }
 
 void EtcdSupervisor::poll_summary() {
-  store_.read_summary(kProbeTimeout, member_->lifetime.bind([this](const Result<MapSummary>& summary) {
-    if (summary) handle_summary(*summary);
+  const Time now = runtime_.now();
+  if (now < member_->next_summary_poll_at &&
+      collector_.is_leader_settled(now, member_->status.leader_id, member_->status.member_id)) {
+    return runtime_.schedule(kSummaryInterval, member_->lifetime.bind([this] { poll_summary(); }));
+  }
+  member_->next_summary_poll_at = {};
+  store_.read_summary(kProbeTimeout, member_->lifetime.bind([this, now](const Result<MapSummary>& summary) {
+    if (summary) {
+      member_->next_summary_poll_at = now + kSettledSummaryInterval;
+      handle_summary(*summary);
+    }
     runtime_.schedule(kSummaryInterval, member_->lifetime.bind([this] { poll_summary(); }));
   }));
 }
@@ -383,9 +423,7 @@ void EtcdSupervisor::handle_summary(const MapSummary& summary) {
   if (summary.winner_site) state.set_winner_site(*summary.winner_site);
   if (state.generation() == 0) {
     state.set_generation(1);
-    for (const ControllerSpec& controller : config_.topology.controllers) {
-      add_admitted_controller(state, controller.id);
-    }
+    for (const ControllerSpec& controller : config_.topology.controllers) state.add_voters(controller.id);
     store_state(state);
   } else if (state.is_recovering() && summary.revision >= state.required_map_revision()) {
     state.set_is_recovering(false);
@@ -420,10 +458,10 @@ void EtcdSupervisor::handle_message(PeerId sender, wire::PeerMessage& message) {
   }
 }
 
-// During a link cut, the members resume only if both sites decide from the same evidence as the witness.
+// During a link cut, the members resume only if both sites decide from the same evidence as the witnesses.
 void EtcdSupervisor::relay_status(PeerId sender, const wire::PeerMessage& message) {
   if (get_controller_spec(config_).site != kWitnessSite || make_status().has_quorum()) return;
-  for (const ControllerSpec& controller : config_.topology.controllers) {
+  for (const ControllerSpec& controller : roster_.controllers) {
     if (controller.id != id_ && controller.id != sender)
       transport_.send(controller.id, Lane::kControl, message);
   }
@@ -440,13 +478,7 @@ void EtcdSupervisor::adopt_state(const wire::SupervisorState& peer_state) {
     state.set_is_fenced(true);
   }
   state.set_generation(peer_state.generation());
-  for (const PeerId controller : peer_state.admitted_controllers()) {
-    has_changed |= add_admitted_controller(state, controller);
-  }
-  if (peer_state.enlargement_index() > state.enlargement_index()) {
-    state.set_enlargement_index(peer_state.enlargement_index());
-    has_changed = true;
-  }
+  has_changed |= merge_voter_record(peer_state, state);
   if (has_changed) store_state(state);
 }
 
@@ -489,7 +521,7 @@ void EtcdSupervisor::replace_member(const wire::JoinGrant& grant) {
   wal_ = {};
   needs_replacement_ = false;
   wire::SupervisorState state = grant.state();
-  add_admitted_controller(state, id_);
+  merge_voter_record(directory_->get_state(), state);
   store_state(state);
   start_member(wire::MEMBER_PHASE_JOINING, {.initial_cluster = grant.initial_cluster()});
 }

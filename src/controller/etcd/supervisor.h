@@ -11,6 +11,7 @@
 #include "controller/etcd/map_store.h"
 #include "controller/etcd/member_directory.h"
 #include "controller/etcd/membership_manager.h"
+#include "controller/etcd/peer_proxy.h"
 #include "controller/etcd/space_manager.h"
 #include "controller/etcd/sync_monitor.h"
 #include "controller/metadata_store.h"
@@ -23,15 +24,17 @@ namespace twinstore {
 class EtcdSupervisor final : public MetadataStore, public PeerHandler {
  public:
   // `config` describes a controller and outlives the supervisor. `http` presents its certificate.
-  // `proxy_port` is that of the EtcdPeerProxy, if there is one.
+  // Without `proxy`, etcd resolves its peers' names itself.
   EtcdSupervisor(const ProcessConfig& config, std::unique_ptr<MemberDirectory> directory, Runtime& runtime,
-                 Transport& transport, HttpClient& http, uint16_t proxy_port = 0);
+                 Transport& transport, HttpClient& http, EtcdPeerProxy* proxy = nullptr);
 
   // Also true on one follower while the leader's controller is silent, as when only that process hangs.
   [[nodiscard]] bool is_leader() const override;
   [[nodiscard]] bool has_slow_disk() const override { return sync_monitor_.is_slow(); }
   // Does nothing unless the target is a voter in the quorum.
   void transfer_leadership(PeerId controller) override;
+  void set_controllers(const wire::ClusterSettings& settings) override;
+  [[nodiscard]] std::set<PeerId> list_voters() const override;
   void load(Revision known, Completion<std::vector<wire::MapUpdate>> done) override;
   void commit(wire::MapUpdate update, Completion<> done) override;
   void compact(wire::MapUpdate complete, Completion<> done) override;
@@ -58,6 +61,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
     EtcdMemberStatus status;
     Time status_expires_at{};
     Time next_settled_poll_at{};
+    Time next_summary_poll_at{};
     Time quorum_expires_at{};
     MapSummary summary;
     Time next_recovery_step_at{};
@@ -78,6 +82,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   };
 
   void run_tick();
+  void send_status(const StartEvidence& evidence);
   void supervise_unverified_member(const StartEvidence& evidence);
   void supervise_verified_member(const StartEvidence& evidence);
   void consider_start(const StartEvidence& evidence);
@@ -114,7 +119,8 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
 
   const ProcessConfig& config_;
   const PeerId id_;
-  const uint16_t proxy_port_;
+  EtcdPeerProxy* const proxy_;
+  ControllerRoster roster_;
   std::unique_ptr<MemberDirectory> directory_;
   Runtime& runtime_;
   Transport& transport_;
@@ -148,6 +154,9 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   Time confirmation_expires_at_{};
   Time leader_controller_seen_at_{};
   bool is_substitute_leader_ = false;
+  // The status that the other controllers received last, and when it is repeated at the latest.
+  std::string sent_status_;
+  Time next_status_at_{};
   Lifetime lifetime_;
 };
 

@@ -29,6 +29,12 @@ wire::ControlReply EtcdSupervisor::handle_control_request(const wire::ControlReq
   const StartEvidence evidence = collector_.collect_evidence(runtime_.now(), make_status());
   wire::ControlReply reply;
   for (const auto& [id, status] : evidence.present) *reply.add_controllers() = status;
+  for (const ControllerSpec& controller : roster_.controllers) {
+    wire::ControlReply::RosterEntry& entry = *reply.add_roster();
+    entry.set_id(controller.id);
+    entry.set_name(controller.name);
+    entry.set_site(controller.site);
+  }
   reply.set_reporting_node_count(evidence.reporting_node_count);
   reply.set_highest_node_revision(evidence.highest_node_revision);
   reply.set_evidence_code(make_evidence_code(evidence));
@@ -149,7 +155,7 @@ Result<> EtcdSupervisor::start_generation(const ClusterMap& base, const StartEvi
   state.set_generation(std::max(directory_->get_state().generation() + 2, wall_micros / 1'000'000));
   const wire::MapUpdate recovered =
       make_recovered_map(base, evidence.disk_incarnations, state.generation(), wall_micros);
-  state.add_admitted_controllers(id_);
+  state.add_voters(id_);
   state.set_is_fenced(true);
   state.set_is_recovering(true);
   state.set_required_map_revision(recovered.revision());

@@ -12,8 +12,10 @@ constexpr Duration kProbeInterval = 5s;
 
 }  // namespace
 
-void SyncMonitor::sample_syncs() {
+void SyncMonitor::sample_syncs(uint64_t applied_index) {
   if (is_busy_ || runtime_.now() < next_sample_at_) return;
+  // etcd takes 5 ms of CPU to format its metrics, and without a new entry they have no new sync.
+  if (std::exchange(sampled_index_, applied_index) == applied_index && slow_sample_count_ == 0) return;
   is_busy_ = true;
   next_sample_at_ = runtime_.now() + kSampleInterval;
   client_.get_sync_totals(lifetime_.bind([this](const Result<EtcdSyncTotals>& totals) {

@@ -11,8 +11,8 @@ class SyncMonitor {
  public:
   SyncMonitor(Runtime& runtime, EtcdClient& client) : runtime_(runtime), client_(client) {}
 
-  // Call periodically while the member runs.
-  void sample_syncs();
+  // Call periodically while the member runs, with its applied index.
+  void sample_syncs(uint64_t applied_index);
   [[nodiscard]] bool is_slow() const { return slow_sample_count_ == kRequiredSampleCount; }
 
  private:
@@ -23,6 +23,7 @@ class SyncMonitor {
   Runtime& runtime_;
   EtcdClient& client_;
   EtcdSyncTotals totals_;
+  uint64_t sampled_index_ = 0;
   // Consecutive samples, of those that contain a sync.
   int slow_sample_count_ = 0;
   bool is_busy_ = false;

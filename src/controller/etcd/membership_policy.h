@@ -1,0 +1,59 @@
+#pragma once
+
+// The next change of etcd's membership, and of the voter record that must precede or follow it.
+
+#include <vector>
+
+#include "controller/etcd/start_policy.h"
+
+namespace twinstore {
+
+// A member in etcd's configuration.
+struct ConfiguredMember {
+  uint64_t id = 0;
+  // 0 if no known controller has its name or address.
+  PeerId controller = 0;
+  bool is_learner = false;
+  // It has acknowledged a recent entry. Its controller's status outlasts it by a second.
+  bool is_acknowledging = true;
+};
+
+// The learner that this process has added, while its controller is in the attempt for which it was added.
+struct KnownLearner {
+  uint64_t member_id = 0;
+  bool is_caught_up = false;
+};
+
+enum class MembershipAction : uint8_t {
+  kWait,
+  kWriteRecord,
+  kAddLearner,
+  kPromoteLearner,
+  kRemoveMember,
+  // These two keep the size of the quorum, so they need no record. An empty member with a new identity may
+  // vote, and as a learner it would leave an even number of voters, which do not survive the loss of a site.
+  kAddVoter,
+  kReplaceVoter,
+  // The leader is the next to leave.
+  kTransferLeadership,
+};
+
+struct MembershipStep {
+  MembershipAction action = MembershipAction::kWait;
+  PeerId controller = 0;
+  // The member to promote, remove or replace.
+  uint64_t member_id = 0;
+  // For kWriteRecord. The caller sets `voter_record_index`.
+  wire::SupervisorState record{};
+};
+
+// Whether plan_membership_step() may have anything to do. It needs no call to etcd.
+bool has_membership_work(const StartEvidence& evidence);
+
+// `evidence.self` leads, and has read `members` after a commit that began after `evidence` was collected.
+// Every step can be repeated or taken over by another leader.
+MembershipStep plan_membership_step(const StartEvidence& evidence,
+                                    const std::vector<ConfiguredMember>& members,
+                                    const KnownLearner& learner);
+
+}  // namespace twinstore

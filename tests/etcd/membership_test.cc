@@ -1,0 +1,96 @@
+#include "controller/etcd/voter_record.h"
+#include "tests/etcd/etcd_cluster.h"
+
+namespace twinstore {
+namespace {
+
+const std::vector kAll(kAllControllers.begin(), kAllControllers.end());
+const std::vector kPinned = {kNorth1, kNorth2, kSouth1};
+
+class MembershipTest : public EtcdClusterTest {
+ protected:
+  void SetUp() override { start_cluster(); }
+
+  // As the controllers beside these supervisors would, from their maps.
+  void set_pinned(const std::vector<ControllerIndex>& indexes, bool is_pinned) {
+    wire::ClusterSettings settings = make_initial_map(get_config(kNorth1)).settings();
+    if (is_pinned) settings.mutable_quorum_pin()->add_other_voters(kFirstControllerId + kSouth1);
+    for (const ControllerIndex index : indexes) get_supervisor(index).set_controllers(settings);
+  }
+
+  wire::SupervisorState get_state(ControllerIndex index) {
+    return get_supervisor(index).make_status().state();
+  }
+
+  [[nodiscard]] bool wait_for_voters(const std::vector<ControllerIndex>& voters) {
+    VoterSet expected;
+    for (const ControllerIndex index : voters) expected.insert(kFirstControllerId + index);
+    const auto has_record = [&](ControllerIndex index) {
+      return list_configurations(get_state(index)) == std::vector{expected};
+    };
+    return wait_until([&] { return std::ranges::all_of(voters, has_record); }) && wait_for_quorum(voters);
+  }
+};
+
+// Each blackout comes when a record has reached `stored_count` supervisors: its writer alone, or all of them,
+// which is when etcd gets the change.
+TEST_F(MembershipTest, ChangesCompleteWithoutAnOperatorAfterABlackoutAtEachAnnouncement) {
+  for (const bool is_pinned : {true, false}) {
+    set_pinned(kAll, is_pinned);
+    std::set<PeerId> interrupted;
+    for (const size_t stored_count : {size_t{1}, kAll.size()}) {
+      PeerId changing = 0;
+      const auto has_new_announcement = [&](ControllerIndex index) {
+        const PeerId voter = get_changing_voter(get_state(index));
+        if (voter == 0 || interrupted.contains(voter)) return false;
+        changing = voter;
+        return true;
+      };
+      ASSERT_TRUE(wait_until([&] {
+        return std::cmp_greater_equal(std::ranges::count_if(kAll, has_new_announcement), stored_count);
+      }));
+      interrupted.insert(changing);
+      kill_controllers(kAll);
+      start_controllers(kAll);
+      set_pinned(kAll, is_pinned);
+    }
+    ASSERT_TRUE(wait_for_voters(is_pinned ? kPinned : kAll));
+    commit_next(kNorth1);
+  }
+}
+
+// The statuses of the killed controllers still say that they vote.
+TEST_F(MembershipTest, RemovalRightAfterTwoFailuresWaitsForThem) {
+  ASSERT_NO_FATAL_FAILURE(move_leadership(kNorth1));
+  kill_controllers({kNorth2, kSouth1});
+  set_pinned({kNorth1, kSouth2, kWitness}, true);
+  EXPECT_FALSE(wait_until([&] { return get_state(kNorth1).voter_record_index() > 0; }, 2s));
+  commit_next(kNorth1);
+  start_controllers({kNorth2, kSouth1});
+  set_pinned(kAll, true);
+  ASSERT_TRUE(wait_for_voters(kPinned));
+}
+
+// By the earlier voters, South's members and the witness are a quorum, and one of them has been rolled back.
+TEST_F(MembershipTest, FormerVotersDoNotResumeOnTheirOldData) {
+  save_image(kSouth1);
+  kill_controllers({kSouth2, kWitness});
+  commit_next(kNorth1);
+  set_pinned(kPinned, true);
+  ASSERT_TRUE(wait_for_voters(kPinned));
+  kill_controllers({kSouth1});
+  commit_next(kNorth1);
+
+  kill_controllers(kAll);
+  restore_image(kSouth1);
+  start_controllers({kNorth2, kSouth1, kSouth2, kWitness});
+  expect_stopped({kSouth1, kSouth2, kWitness, kNorth2}, "1 reachable members hold data and a quorum is 2");
+  start_controllers({kNorth1});
+  expect_stopped({kNorth1, kNorth2, kSouth1, kSouth2, kWitness}, "confirm-restart");
+  ASSERT_EQ(confirm_action(kNorth1, wire::ControlRequest::ACTION_CONFIRM_RESTART), "");
+  ASSERT_TRUE(wait_for_voters(kAll));
+  commit_next(kWitness);
+}
+
+}  // namespace
+}  // namespace twinstore
