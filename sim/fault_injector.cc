@@ -113,7 +113,7 @@ std::vector<PeerId> FaultInjector::draw_peers() {
 }
 
 std::vector<PeerId> FaultInjector::draw_witnesses() {
-  const std::vector<PeerId> witnesses = cluster_.list_witnesses();
+  std::vector<PeerId> witnesses = cluster_.list_witnesses();
   // A draw would change what the seeds with one witness do.
   if (witnesses.size() == 1) return witnesses;
   std::set<PeerId> drawn;

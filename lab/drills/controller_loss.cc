@@ -43,14 +43,18 @@ void wait_for_votes(Drill& drill, int voter_count) {
   drill.report_figure(fmt::format("wait_for_{}_voters_s", voter_count), convert_to_seconds(duration));
 }
 
-// Only a controller quorum gets the volumes of `target` served again. North is down.
-void fail_south_storage(Drill& drill, std::string_view action, std::string_view target,
-                        std::string_view undo_action) {
+// While North is down, the failure of a disk group is survivable only after this.
+void wait_for_two_copies(Drill& drill) {
   drill.wait_for_status("two copies of every volume", [](const Status& status) {
     const auto has_two_copies = [](const v1::VolumeStatus& volume) { return volume.domain_count() >= 2; };
     return !status.volumes().empty() && std::ranges::all_of(status.volumes(), has_two_copies) &&
            std::ranges::all_of(status.commit_logs(), has_two_copies);
   });
+}
+
+// Only a controller quorum gets the volumes of `target` served again.
+void fail_south_storage(Drill& drill, std::string_view action, std::string_view target,
+                        std::string_view undo_action) {
   drill.begin_phase(fmt::format("{}-{}", action, target));
   drill.inject(action, target);
   drill.run_for(kFaultDuration);
@@ -70,6 +74,7 @@ void run_witness_then_site(Drill& drill) {
   drill.inject("kill", wait_for_active_witness(drill));
   drill.run_for(kFaultDuration);
   fail_north(drill, "power-loss");
+  wait_for_two_copies(drill);
   fail_south_storage(drill, "fail", "group:south-g1", "heal");
   end_outage(drill);
 }
@@ -77,6 +82,7 @@ void run_witness_then_site(Drill& drill) {
 void run_site_then_witness(Drill& drill) {
   const std::string witness = wait_for_active_witness(drill);
   fail_north(drill, "power-loss");
+  wait_for_two_copies(drill);
   drill.inject("kill", witness);
   fail_south_storage(drill, "kill", "node:south-01", "start");
   end_outage(drill);
@@ -99,6 +105,7 @@ void run_controller_restarts(Drill& drill) {
   for (const ControllerSpec& controller : drill.get_cluster().get_topology().controllers) {
     if (controller.site == 0) continue;
     const std::string target = "controller:" + controller.name;
+    wait_for_two_copies(drill);
     drill.inject("kill", target);
     if (round % 3 == 2) drill.inject("wipe", target);
     if (round % 2 == 0) {
@@ -130,6 +137,7 @@ void run_pinned_quorum(Drill& drill) {
   set_quorum_pinned(drill, true);
   drill.inject("kill", "site:witness");
   fail_north(drill, "cut");
+  wait_for_two_copies(drill);
   fail_south_storage(drill, "fail", "disk:south-01-d01", "heal");
   rebuild_north(drill, "heal");
   drill.inject("start", "site:witness");

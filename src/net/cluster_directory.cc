@@ -213,7 +213,7 @@ Result<> write_added_process(const fs::path& cluster_directory, CaDirectory& ca,
   FileContents files = generate_process_files(ca, config, cluster_directory);
   // The map has the current settings, which may differ from those that the cluster was created with.
   files[cluster_directory / name / kTopologyFileName] = remove_cluster_settings(ca.topology_text);
-  const Result<> created = create_private_directory(cluster_directory / name);
+  Result<> created = create_private_directory(cluster_directory / name);
   if (!created && created.error().code != ErrorCode::kAlreadyExists) return created;
   return replace_files(cluster_directory, ca, files);
 }

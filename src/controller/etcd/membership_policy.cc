@@ -91,7 +91,7 @@ class StepPlanner {
     if (learner.member_id != member.id || !evidence_.intended_voters.contains(controller))
       return {Action::kRemoveMember, controller, member.id};
     if (!learner.is_caught_up || !member.is_acknowledging) return {};
-    const MembershipStep promotion{Action::kPromoteLearner, controller, member.id};
+    MembershipStep promotion{Action::kPromoteLearner, controller, member.id};
     if (is_recorded(controller)) return promotion;
     if (record_.joining_voter() == controller) return is_record_stored() ? promotion : MembershipStep();
     if (get_changing_voter(record_) != 0) return {Action::kRemoveMember, controller, member.id};
