@@ -35,7 +35,13 @@ class MetadataCluster::Member : public MetadataStore {
     });
   }
 
-  [[nodiscard]] std::set<PeerId> list_voters() const override { return cluster_.voters_; }
+  [[nodiscard]] std::set<PeerId> list_voters() const override {
+    std::set<PeerId> voters = cluster_.voters_;
+    if (cluster_.changing_voter_ != 0) voters.insert(cluster_.changing_voter_);
+    return voters;
+  }
+
+  [[nodiscard]] PeerId find_changing_voter() const override { return cluster_.changing_voter_; }
 
   void load(Revision known, Completion<std::vector<wire::MapUpdate>> done) override {
     cluster_.submit<std::vector<wire::MapUpdate>>(
@@ -111,8 +117,11 @@ void MetadataCluster::change_voters() {
     if (voters_.contains(id) && !intended.contains(id)) changes.emplace_back(is_reachable ? 2 : 0, id);
     if (!voters_.contains(id) && intended.contains(id) && is_reachable) changes.emplace_back(1, id);
   }
+  const PeerId announced = std::exchange(changing_voter_, 0);
   if (changes.empty()) return;
-  const PeerId id = std::ranges::min(changes).second;
+  next_change_time_ = world_.now() + kVoterChangeInterval;
+  const PeerId id = changing_voter_ = std::ranges::min(changes).second;
+  if (id != announced) return;
   std::set<PeerId> voters = voters_;
   if (voters.erase(id) == 0) voters.insert(id);
   const auto next_leader = std::ranges::find_if(voters, [&](PeerId voter) {
@@ -125,7 +134,7 @@ void MetadataCluster::change_voters() {
   }
   world_.trace("etcd voters: {}", voters);
   voters_ = std::move(voters);
-  next_change_time_ = world_.now() + kVoterChangeInterval;
+  changing_voter_ = 0;
 }
 
 void MetadataCluster::set_leader(Member* leader) {

@@ -63,6 +63,8 @@ class MetadataCluster {
   std::vector<std::unique_ptr<Member>> members_;
   std::vector<Observer> observers_;
   std::set<PeerId> voters_;
+  // Each change is announced one step before it takes effect.
+  PeerId changing_voter_ = 0;
   Time next_change_time_{};
   Member* leader_ = nullptr;
   Time election_time_{};

@@ -66,7 +66,7 @@ std::vector<std::string> list_names_in_state(const auto& rows, v1::ComponentStat
 }
 
 // Of a cluster with an active controller. The rows of `status` are in the order of the map's.
-void add_vote_findings(const ClusterMap& map, v1::GetStatusResponse& status) {
+void add_vote_findings(const ClusterMap& map, const StatusEvidence& evidence, v1::GetStatusResponse& status) {
   const wire::ClusterSettings& settings = map.get_settings();
   const std::set<PeerId> intended_voters = list_intended_voters(settings);
   std::vector<std::string> down;
@@ -75,7 +75,8 @@ void add_vote_findings(const ClusterMap& map, v1::GetStatusResponse& status) {
     const v1::ControllerStatus& controller = status.controllers(index);
     const wire::NodeInfo& row = settings.controllers(index);
     const bool should_vote = intended_voters.contains(row.id());
-    if (controller.is_voter() != should_vote || row.is_leaving() || row.successor() != 0)
+    if (controller.is_voter() != should_vote || row.id() == evidence.changing_voter || row.is_leaving() ||
+        row.successor() != 0)
       changing.push_back(row.name());
     const bool is_as_intended = controller.state() == v1::COMPONENT_STATE_UP ||
                                 (controller.state() == v1::COMPONENT_STATE_IMPAIRED && !should_vote);
@@ -128,7 +129,7 @@ void add_controller_findings(const ClusterMap& map, const StatusEvidence& eviden
                 status.summary().unavailable_count() > 0 ? v1::HEALTH_CRITICAL : v1::HEALTH_DEGRADED,
                 std::move(message), std::move(action));
   } else {
-    add_vote_findings(map, status);
+    add_vote_findings(map, evidence, status);
   }
 }
 

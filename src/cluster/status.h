@@ -25,6 +25,8 @@ struct StatusEvidence {
   std::map<PeerId, std::string> live_controllers;
   // The controllers that count toward a quorum, running or not. Empty: those that the map intends to.
   std::set<PeerId> voters;
+  // The one among them whose change is undecided, or 0.
+  PeerId changing_voter = 0;
   // The live controllers whose etcd member is a caught-up voter.
   std::set<PeerId> voting_controllers;
   // By live controller, those whose reports reach it, itself included.

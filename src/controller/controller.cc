@@ -419,6 +419,7 @@ v1::GetStatusResponse Controller::get_status(const v1::GetStatusRequest& request
   ControllerStates controllers = get_controller_states(now);
   StatusEvidence evidence{.live_controllers = peers_.get_versions(now),
                           .voters = std::move(controllers.voters),
+                          .changing_voter = store_.find_changing_voter(),
                           .voting_controllers = std::move(controllers.voting),
                           .heard_controllers = peers_.get_heard_controllers(now),
                           .duplicate_peers = transport_.list_duplicate_peers(),

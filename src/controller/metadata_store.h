@@ -28,6 +28,8 @@ class MetadataStore {
   // The controllers whose members count toward a quorum, or may, because their change is undecided. Empty if
   // unknown.
   [[nodiscard]] virtual std::set<PeerId> list_voters() const { return {}; }
+  // The one among them whose change is undecided, or 0.
+  [[nodiscard]] virtual PeerId find_changing_voter() const { return 0; }
 
   // Returns, in order, the updates that bring revision `known` to the latest one. The first may be
   // complete. It returns none if the store holds no later revision.

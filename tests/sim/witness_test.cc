@@ -57,13 +57,16 @@ class WitnessTest : public ScenarioTest {
     return send_change("SetDraining", request);
   }
 
+  // As an operator would.
   [[nodiscard]] bool wait_for_votes() {
-    return wait_until([&] {
-      return get_voters() == list_intended_voters(get_settings()) &&
-             std::ranges::none_of(get_settings().controllers(), [](const wire::NodeInfo& row) {
-               return row.is_leaving() || row.successor() != 0;
-             });
-    });
+    const auto is_complete = [&] {
+      const Result<v1::GetStatusResponse> status = get_scenario().get_status();
+      return status && !status->is_map_unconfirmed() &&
+             std::ranges::count(status->findings(), "CONTROLLERS_CHANGING", &v1::HealthFinding::code) == 0;
+    };
+    return get_scenario().require_by_polling("the controllers kept changing", is_complete,
+                                             kFailoverTimeout) &&
+           get_voters() == list_intended_voters(get_settings());
   }
 
   std::vector<std::string> list_fault_codes() {

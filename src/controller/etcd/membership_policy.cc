@@ -125,8 +125,7 @@ class StepPlanner {
     }
     if (candidates.empty()) return 0;
     return std::ranges::max(candidates, {}, [&](PeerId id) {
-      return std::tuple(is_recorded(id), find_member(id) == nullptr,
-                        evidence_.controller_sites.at(id) == kWitnessSite);
+      return std::tuple(is_recorded(id), find_member(id) == nullptr, is_witness(evidence_, id));
     });
   }
 
@@ -135,7 +134,8 @@ class StepPlanner {
     if (!is_record_stored()) return {};
     if (leaving != evidence_.self) return {Action::kRemoveMember, leaving, find_member(leaving)->id};
     const PeerId successor = std::ranges::max(record_.voters(), {}, [&](PeerId voter) {
-      return std::pair(is_voting(voter), evidence_.intended_voters.contains(voter));
+      return std::tuple(is_voting(voter), evidence_.intended_voters.contains(voter),
+                        is_witness(evidence_, voter));
     });
     return {Action::kTransferLeadership, successor};
   }

@@ -187,6 +187,11 @@ Result<> check_quorum_is_lost(const Census& census) {
 
 }  // namespace
 
+bool is_witness(const StartEvidence& evidence, PeerId controller) {
+  const auto site = evidence.controller_sites.find(controller);
+  return site != evidence.controller_sites.end() && site->second == kWitnessSite;
+}
+
 uint64_t find_highest_generation(const StartEvidence& evidence) {
   uint64_t generation = 0;
   for (const auto& [id, status] : evidence.present) {

@@ -59,6 +59,7 @@ StartDecision decide_start(const StartEvidence& evidence);
 // would write entries that Raft cannot tell from those of the first.
 uint64_t get_resume_term(const StartEvidence& evidence);
 
+bool is_witness(const StartEvidence& evidence, PeerId controller);
 uint64_t find_highest_generation(const StartEvidence& evidence);
 
 // Whether the member holds data of the highest generation in `evidence`.

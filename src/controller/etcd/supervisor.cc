@@ -54,11 +54,6 @@ bool is_leader_controller_present(const StartEvidence& evidence) {
          });
 }
 
-bool is_witness(const StartEvidence& evidence, PeerId controller) {
-  const auto site = evidence.controller_sites.find(controller);
-  return site != evidence.controller_sites.end() && site->second == kWitnessSite;
-}
-
 // The controller in the quorum that acts for a silent leader: the witness with the highest id, else any
 // other.
 PeerId select_substitute(const StartEvidence& evidence) {
@@ -101,6 +96,8 @@ void EtcdSupervisor::set_controllers(const wire::ClusterSettings& settings) {
 }
 
 std::set<PeerId> EtcdSupervisor::list_voters() const { return list_possible_voters(directory_->get_state()); }
+
+PeerId EtcdSupervisor::find_changing_voter() const { return get_changing_voter(directory_->get_state()); }
 
 void EtcdSupervisor::reload_credentials() {
   const Result<> installed = install_etcd_credentials(config_);

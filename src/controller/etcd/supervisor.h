@@ -35,6 +35,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   void transfer_leadership(PeerId controller) override;
   void set_controllers(const wire::ClusterSettings& settings) override;
   [[nodiscard]] std::set<PeerId> list_voters() const override;
+  [[nodiscard]] PeerId find_changing_voter() const override;
   void load(Revision known, Completion<std::vector<wire::MapUpdate>> done) override;
   void commit(wire::MapUpdate update, Completion<> done) override;
   void compact(wire::MapUpdate complete, Completion<> done) override;
