@@ -98,6 +98,8 @@ Result<> PeerConnection::handle_frame(std::string_view payload) {
       result = handle_acknowledgement(message.acknowledged_bytes());
     } else {
       unacknowledged_input_bytes_ += kFrameHeaderBytes + payload.size();
+      if (message.has_heartbeat())
+        message.mutable_heartbeat()->set_coalescing_delay_us(stream_->get_coalescing_delay() / 1us);
       owner_.deliver_message(peer_, message);
     }
   });
@@ -148,6 +150,8 @@ Result<> PeerConnection::handle_hello_frame(std::string_view payload) {
     send_hello();
   }
   if (lane_ == Lane::kControl) stream_->set_priority(TlsStream::Priority::kControl);
+  // Controllers send the maps, for which a failover waits.
+  if (lane_ == Lane::kControl && !is_controller(peer_)) stream_->coalesce_wakeups();
   if (is_bulk_lane(lane_)) stream_->set_priority(TlsStream::Priority::kBackground);
   owner_.handle_hello(*this);
   return {};

@@ -74,6 +74,8 @@ class TlsStream final : public std::enable_shared_from_this<TlsStream>, private 
   void enable_keepalive(std::chrono::seconds interval = 1s, int probe_count = 3);
   void disable_keepalive();
   void set_priority(Priority priority) { priority_ = priority; }
+  // See PolledSocket. Requires Priority::kControl, whose reads run during the poll.
+  void coalesce_wakeups() { socket_.coalesce_wakeups(); }
   // Stops or resumes handle_data().
   void set_reading_paused(bool is_paused);
   // Sends close_notify after the queued output. Reading continues.
@@ -91,6 +93,7 @@ class TlsStream final : public std::enable_shared_from_this<TlsStream>, private 
   [[nodiscard]] uint64_t get_acknowledged_bytes();
   // The consecutive TCP retransmissions or probes that the other end's kernel has not answered.
   [[nodiscard]] int count_unanswered_packets();
+  [[nodiscard]] Duration get_coalescing_delay() const { return socket_.get_coalescing_delay(); }
   [[nodiscard]] bool is_established() const { return is_established_; }
   // Whether the next read or handshake step waits for this process, not for the other end.
   [[nodiscard]] bool is_input_queued() const { return is_input_queued_; }

@@ -62,7 +62,7 @@ void LeaseTable::send_heartbeats(const wire::Heartbeat& base) {
       heartbeat.set_echoed_process_id(peer.process_id);
       heartbeat.set_echoed_send_time(peer.send_time);
       heartbeat.set_echoed_timestamp(peer.timestamp);
-      heartbeat.set_echo_delay_us((now - peer.receive_time) / 1us);
+      heartbeat.set_echo_delay_us((now - peer.arrival_time) / 1us);
       heartbeat.set_is_grant(is_granting_);
       heartbeat.set_lease_duration_ms(timing_.lease_duration / 1ms);
       if (is_granting_) record_issued_grant(peer, now);
@@ -92,6 +92,7 @@ bool LeaseTable::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbea
     peer.applied_revision = 0;
   peer.send_time = heartbeat.send_time();
   peer.receive_time = now;
+  peer.arrival_time = now - heartbeat.coalescing_delay_us() * 1us;
   peer.timestamp = heartbeat.timestamp();
   if (heartbeat.echoed_process_id() == process_id_) handle_echo(peer, heartbeat, now);
   if (heartbeat.map_revision() <= peer.applied_revision) return false;
@@ -117,7 +118,7 @@ void LeaseTable::handle_echo(Peer& peer, const wire::Heartbeat& heartbeat, Time 
     // The echo was sent after `request_time`, and the peer's monotonic clock may be 10% slower.
     peer.disk_evidence_time = request_time - Duration(heartbeat.max_evidence_age_ms() * 1ms) * 10 / 9;
   }
-  peer.round_trip_time = std::max(0ns, now - request_time - heartbeat.echo_delay_us() * 1us);
+  peer.round_trip_time = std::max(0ns, peer.arrival_time - request_time - heartbeat.echo_delay_us() * 1us);
   peer.round_trip_samples[peer.echo_count++ % kRoundTripSampleCount] = peer.round_trip_time;
   if (heartbeat.map_revision() <= map_.get_revision())
     peer.confirmed_timestamp = std::max(peer.confirmed_timestamp, heartbeat.echoed_timestamp());

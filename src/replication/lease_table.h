@@ -99,6 +99,8 @@ class LeaseTable {
     uint64_t process_id = 0;
     uint64_t send_time = 0;
     Time receive_time{};
+    // Round trips count from this earlier time, and grants from `receive_time`.
+    Time arrival_time{};
     Timestamp timestamp = 0;
 
     // When this node sent `confirmed_timestamp`.

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <boost/asio/write.hpp>
+#include <list>
+#include <thread>
 
 #include "net/event_loop.h"
 
@@ -107,6 +109,40 @@ TEST_F(PolledSocketTest, BecomesWritableOnceTheOtherEndReads) {
   std::string buffer(sent_bytes, '\0');
   for (size_t size = 0; size < sent_bytes;) size += connection_.remote.read_some(asio::buffer(buffer));
   EXPECT_TRUE(loop_.run_until([this] { return connection_.is_writable; }, 20s));
+}
+
+class CoalescedSocketTest : public PolledSocketTest {
+ protected:
+  // Returns the longest coalescing delay of several messages, each sent after the loop was blocked for
+  // `blocked_time`.
+  Duration measure_delay(size_t socket_count, Duration blocked_time) {
+    while (others_.size() + 1 < socket_count) others_.emplace_back(loop_).socket.coalesce_wakeups();
+    while (others_.size() + 1 > socket_count) others_.pop_back();
+    Duration max_delay{};
+    connection_.on_readable = [&] {
+      std::array<char, 10> buffer{};
+      EXPECT_EQ(connection_.socket.receive(buffer), 1);
+      max_delay = std::max(max_delay, connection_.socket.get_coalescing_delay());
+    };
+    for (int count = 0; count < 30; ++count) {
+      // The first message lets the set change its mode.
+      if (count == 1) max_delay = {};
+      connection_.socket.wait_readable();
+      std::this_thread::sleep_for(blocked_time);
+      connection_.send_from_remote("x");
+      EXPECT_TRUE(loop_.run_until([this] { return std::exchange(connection_.is_readable, false); }, 20s));
+    }
+    return max_delay;
+  }
+
+  std::list<Connection> others_;
+};
+
+TEST_F(CoalescedSocketTest, OnlyManySocketsArePolledPeriodicallyAndALatePollIsNotExcused) {
+  connection_.socket.coalesce_wakeups();
+  EXPECT_GT(measure_delay(PolledSocket::kMinCoalescedCount, 0ms), PolledSocket::kCoalescingInterval / 2);
+  EXPECT_EQ(measure_delay(PolledSocket::kMinCoalescedCount, 2 * PolledSocket::kCoalescingInterval), 0ns);
+  EXPECT_EQ(measure_delay(PolledSocket::kMinCoalescedCount - 1, 0ms), 0ns);
 }
 
 }  // namespace
