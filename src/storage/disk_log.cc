@@ -61,7 +61,7 @@ DiskLog::DiskLog(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& poo
       compaction_queue_(pool, 1),
       writer_(std::move(writer)),
       reader_(std::make_shared<SegmentReader>(disk)),
-      evidence_time_(executor.get_runtime().now()),
+      progress_(std::make_shared<LogProgress>(executor.get_runtime().now())),
       marked_sequence_(catalog_.sequence),
       last_maintenance_sequence_(catalog_.sequence) {}
 
@@ -122,7 +122,7 @@ Time DiskLog::get_write_time() const {
 
 // Deferring even a write that is due lets the rest of this loop turn join it.
 void DiskLog::schedule_write() {
-  if (write_start_ || (commit_groups_.empty() && volume_groups_.empty())) return;
+  if (is_writing_ || (commit_groups_.empty() && volume_groups_.empty())) return;
   const Time now = executor_.get_runtime().now();
   const Time time = std::max(now, get_write_time());
   if (scheduled_write_time_ && *scheduled_write_time_ <= time) return;
@@ -144,7 +144,9 @@ void DiskLog::start_write() {
   is_volume_group_urgent_ &= !volume_groups_.empty();
   if (frame_group.records.empty()) return finish_write(std::move(frame_group.callbacks));
   rotate_segment(frame_group.byte_count);
-  write_start_ = last_write_start_ = executor_.get_runtime().now();
+  is_writing_ = true;
+  last_write_start_ = executor_.get_runtime().now();
+  progress_->record_submission();
   writing_bytes_ = frame_group.byte_count;
   // Shared with the disk thread, which may outlive this object.
   const auto shared = std::make_shared<std::pair<LogFrame, std::vector<Payload>>>(
@@ -152,10 +154,12 @@ void DiskLog::start_write() {
       std::move(frame_group.payloads));
   executor_.execute(
       write_queue_, WorkClass::kCounter,
-      [writer = writer_, shared, &disk = disk_] {
+      [writer = writer_, shared, &disk = disk_, progress = progress_, time = last_write_start_] {
         const size_t queue_length = disk.get_queue_length();
         const auto start = SteadyClock::now();
-        return writer->write_frame(shared->first.sequence, shared->first.records)
+        return progress
+            ->run_operation(
+                time, [&] { return writer->write_frame(shared->first.sequence, shared->first.records); })
             .map([&](uint64_t end_offset) {
               return FrameWrite{end_offset, SteadyClock::now() - start, queue_length};
             });
@@ -171,13 +175,12 @@ void DiskLog::start_write() {
         sync_bytes_ += (static_cast<double>(align_up(writing_bytes_)) - sync_bytes_) / kAverageDivisor;
         sync_queue_length_ +=
             (static_cast<double>(write.queue_length) - sync_queue_length_) / kAverageDivisor;
-        evidence_time_ = last_write_start_;
         finish_write(std::move(callbacks));
       });
 }
 
 void DiskLog::finish_write(std::vector<Task> callbacks) {
-  write_start_.reset();
+  is_writing_ = false;
   backlog_bytes_ -= std::exchange(writing_bytes_, 0);
   // Only the last group of a queue can lack records, so this starts a frame and does not recurse.
   if (backlog_bytes_ != 0 && get_write_time() <= executor_.get_runtime().now()) {
@@ -275,15 +278,18 @@ void DiskLog::run_maintenance(uint64_t retention_bytes) {
 
 // The first probe after a write stores the sync mark. Later ones only read, which costs no sync.
 void DiskLog::probe_device() {
-  if (probe_start_ || write_start_ || scheduled_write_time_) return;
-  probe_start_ = executor_.get_runtime().now();
+  if (is_probing_ || is_writing_ || scheduled_write_time_) return;
+  is_probing_ = true;
+  progress_->record_submission();
   const bool is_marked = std::exchange(marked_sequence_, catalog_.sequence) == catalog_.sequence;
   executor_.execute(
       write_queue_, WorkClass::kCounter,
-      [writer = writer_, is_marked, sequence = catalog_.sequence] {
-        return is_marked ? writer->probe_device() : writer->write_sync_mark(sequence);
+      [writer = writer_, is_marked, sequence = catalog_.sequence, progress = progress_,
+       time = executor_.get_runtime().now()] {
+        return progress->run_operation(
+            time, [&] { return is_marked ? writer->probe_device() : writer->write_sync_mark(sequence); });
       },
-      [this] { evidence_time_ = std::exchange(probe_start_, std::nullopt).value_or(evidence_time_); });
+      [this] { is_probing_ = false; });
 }
 
 // Each segment beyond the retention budget is judged alone, so an unapplied entry keeps only its own.
@@ -464,9 +470,9 @@ DiskHealth DiskLog::get_health() const {
   if (!volume_groups_.empty())
     wait = std::max(wait, now - volume_groups_.front().start_time - kLazySyncInterval);
   return {.write_counter = catalog_.sequence,
-          .stall = now - std::min(write_start_.value_or(now), probe_start_.value_or(now)),
+          .stall = progress_->get_stall(),
           .stalled_bytes = static_cast<uint32_t>(writing_bytes_),
-          .evidence_age = now - evidence_time_,
+          .evidence_age = now - progress_->get_evidence_time(),
           .sync_latency = sync_latency_,
           .sync_bytes = sync_bytes_,
           .sync_queue_length = sync_queue_length_,

@@ -5,6 +5,7 @@
 #include "storage/cell_store.h"
 #include "storage/disk_session.h"
 #include "storage/log_catalog.h"
+#include "storage/log_progress.h"
 #include "storage/segment_compaction.h"
 #include "storage/segment_reader.h"
 #include "storage/segment_writer.h"
@@ -115,11 +116,10 @@ class DiskLog {
   // Of the running write.
   size_t writing_bytes_ = 0;
   size_t backlog_bytes_ = 0;
-  std::optional<Time> write_start_;
+  bool is_writing_ = false;
   Time last_write_start_{};
-  std::optional<Time> probe_start_;
-  // The start of the last write or probe that finished.
-  Time evidence_time_;
+  bool is_probing_ = false;
+  std::shared_ptr<LogProgress> progress_;
   std::optional<Time> last_read_time_;
   Duration sync_latency_{};
   double sync_bytes_ = 0;

@@ -1,11 +1,13 @@
-// A healthy disk whose threads get no CPU.
+// A healthy disk whose threads get no CPU, or whose event loop is busy.
 
 #include <dlfcn.h>
 #include <pthread.h>
 
 #include <atomic>
+#include <thread>
 
 #include "storage/directory_store.h"
+#include "storage/log_progress.h"
 #include "tests/storage/store_fixture.h"
 
 namespace {
@@ -27,9 +29,31 @@ namespace {
 
 using DescheduledThreadTest = StoreFixture;
 
-// Known issue S26: the controller evicts a disk as hung if only that disk reports such a stall.
-TEST_F(DescheduledThreadTest, WriteThatWaitsForAThreadIsExpectedToCountAsAStallOfTheDisk) {
-  constexpr Duration kDelay = 200ms;
+// The controller evicts a disk as hung if only that disk reports a stall.
+TEST_F(DescheduledThreadTest, WriteWhoseCompletionWaitsInTheEventLoopIsNoStall) {
+  restart_process();
+  bool is_synced = false;
+  const Time append_time = loop_.now();
+  const auto block_loop = [&](const Task& done) {
+    // It posts the start of its write, ahead of the task below.
+    get_store().append(kFirstCommitLogId, {{1, 1, create_payload(1)}}, [&] { is_synced = true; });
+    loop_.post([&, done] {
+      const auto is_finished = [&] {
+        const DiskHealth health = get_store().get_health();
+        return health.stall == 0ns && health.evidence_age + append_time <= loop_.now();
+      };
+      EXPECT_NE(get_store().get_health().stalled_bytes, 0);
+      std::this_thread::sleep_for(200ms);
+      for (int count = 0; count < 1000 && !is_finished(); ++count) std::this_thread::sleep_for(20ms);
+      EXPECT_TRUE(is_finished() && !is_synced);
+      done();
+    });
+  };
+  wait_for_task([&](const Task& done) { loop_.post([&, done] { block_loop(done); }); });
+  wait_until([&] { return is_synced; });
+}
+
+TEST_F(DescheduledThreadTest, OnlyALongWaitForAThreadIsAStall) {
   const auto disk = std::make_shared<Disk>(get_disk_path(""), DiskMode::kModelledSsd, false);
   const auto cell_pool = std::make_shared<ThreadPool>();
   Result<RecoveredDisk> recovered =
@@ -40,6 +64,7 @@ TEST_F(DescheduledThreadTest, WriteThatWaitsForAThreadIsExpectedToCountAsAStallO
   const WorkQueue close_queue(pool, 1);
 
   are_new_threads_blocked = true;
+  const Time start_time = loop_.now();
   disk_ = create_directory_store(loop_,
                                  {.pool = pool,
                                   .bulk_pool = pool,
@@ -52,8 +77,8 @@ TEST_F(DescheduledThreadTest, WriteThatWaitsForAThreadIsExpectedToCountAsAStallO
   bool is_synced = false;
   get_store().append(1, {{1, 1, create_payload(1)}}, [&] { is_synced = true; });
   wait_until([this] { return get_store().get_health().stalled_bytes != 0; });
-  run_loop_for(2 * kDelay);
-  const Duration stall = get_store().get_health().stall;
+  wait_until([this] { return get_store().get_health().stall > 0ns; });
+  EXPECT_GE(loop_.now() - start_time, LogProgress::kMaxThreadWait);
   EXPECT_EQ(disk->get_queue_length(), 0);
 
   are_new_threads_blocked = false;
@@ -63,8 +88,6 @@ TEST_F(DescheduledThreadTest, WriteThatWaitsForAThreadIsExpectedToCountAsAStallO
   close_queue.wait_until_idle();
   channel->disconnect();
   EXPECT_TRUE(pool->shut_down(120s) && cell_pool->shut_down(120s));
-  ASSERT_GE(stall, kDelay) << "the bug is fixed: require a stall below kDelay";
-  GTEST_SKIP() << "expected failure: a disk that was given no operation reports a stall";
 }
 
 }  // namespace
