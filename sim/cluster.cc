@@ -8,6 +8,7 @@
 #include "common/token.h"
 #include "controller/controller.h"
 #include "node/node.h"
+#include "transaction/staging/staged_value.h"
 
 namespace twinstore::sim {
 namespace {
@@ -284,6 +285,10 @@ std::optional<std::string> Cluster::find_unsettled_replica() const {
                              parse_stored<wire::CommitRecord>(state.unreleased(0)).transaction_id());
         }
       }
+      if (!disk.get_visible_cells()
+               .scan({.space = {id, header.generation()}, .start_key = {kStagedKeyPrefix}})
+               .cells.empty())
+        return fmt::format("disk {} has a staged value of volume {}", member.disk(), id);
       if (stored->generations.size() > 1) {
         return fmt::format("disk {} keeps {} generations of volume {}", member.disk(),
                            stored->generations.size(), id);

@@ -10,6 +10,7 @@
 #include "transaction/command_codec.h"
 #include "transaction/record_cell.h"
 #include "transaction/record_operation.h"
+#include "transaction/staging/staged_value.h"
 
 namespace twinstore::sim {
 namespace {
@@ -72,6 +73,12 @@ void InvariantChecker::index_entry(VolumeId volume, const LogEntry& entry) {
       const auto commit = parse_stored<wire::Commit>(message);
       part_positions_[{{commit.log(), commit.timestamp()}, volume}].insert(position);
       check_discard({commit.log(), commit.timestamp()});
+      check_mutation_count(volume, commit);
+    } else if (kind == CommandKind::kStagedValue) {
+      const auto [id, bytes] = decode_staging_command(message);
+      if (bytes.empty()) return;
+      staged_values_[id].bytes = bytes;
+      staged_values_[id].positions.insert(position);
     } else if (kind == CommandKind::kRelease) {
       const auto release = parse_stored<wire::Release>(message);
       const bool is_epoch_start =
@@ -83,6 +90,34 @@ void InvariantChecker::index_entry(VolumeId volume, const LogEntry& entry) {
       }
     }
   });
+}
+
+void InvariantChecker::check_mutation_count(VolumeId volume, const wire::Commit& commit) {
+  const auto logged = records_.find({commit.log(), commit.timestamp()});
+  if (logged == records_.end() || map_.get_volume(volume).salvage_epoch() != 0) return;
+  for (const wire::CommitRecord::Part& part : logged->second.record.parts()) {
+    if (part.volume() == volume &&
+        decode_operations(part.mutations()).size() != decode_operations(commit.mutations()).size()) {
+      world_.report_violation("durability: volume {} lost a staged value of transaction {}", volume,
+                              commit.transaction_id());
+    }
+  }
+}
+
+void InvariantChecker::check_staged_values(const wire::CommitRecord& record, v1::Durability durability) {
+  for (const wire::CommitRecord::Part& part : record.parts()) {
+    const auto is_durable = [&](LogPosition position) {
+      return volumes_[part.volume()].history.can_commit(position) &&
+             measure_durability(part.volume(), position) >= durability;
+    };
+    for (const ValueId& id : list_value_references(part.mutations())) {
+      if (std::ranges::any_of(staged_values_[id].positions, is_durable)) continue;
+      world_.report_violation(
+          "durability: transaction {} was acknowledged with {}, but volume {} has not synced its value that "
+          "widely",
+          record.transaction_id(), v1::Durability_Name(durability), part.volume());
+    }
+  }
 }
 
 void InvariantChecker::check_discard(RecordId id) {
@@ -181,6 +216,7 @@ void InvariantChecker::check_acknowledgement(const std::string& transaction_id,
     acknowledged_durabilities_[id] = std::max(acknowledged_durabilities_[id], response.durability());
     if (released_records_.contains(id)) check_release(id);
     check_discard(id);
+    check_staged_values(records_.at(id).record, response.durability());
     add_committed(log, position);
     check_in_sync_members(log);
     for (const wire::CommitRecord::Part& part : records_.at(id).record.parts())
@@ -205,8 +241,11 @@ std::vector<LoggedCommit> InvariantChecker::list_commits() const {
       continue;
     LoggedCommit& commit = commits.emplace_back(logged.time, id.second, logged.record.transaction_id());
     for (const wire::CommitRecord::Part& part : logged.record.parts()) {
-      for (const RecordOperation& operation : decode_operations(part.mutations()))
+      for (RecordOperation operation : decode_operations(part.mutations())) {
+        if (operation.has_value_reference())
+          operation.value = staged_values_.at(decode_value_id(operation.value.substr(1))).bytes;
         commit.mutations.push_back(make_mutation(operation));
+      }
     }
   }
   return commits;

@@ -7,6 +7,7 @@
 #include "cluster/cluster_map.h"
 #include "sim/disk.h"
 #include "sim/volume_history.h"
+#include "storage/value_spans.h"
 #include "twinstore/v1/admin.pb.h"
 #include "twinstore/v1/record.pb.h"
 #include "twinstore/wire/peer.pb.h"
@@ -69,6 +70,10 @@ class InvariantChecker : public DiskObserver {
     std::map<std::pair<DiskId, Incarnation>, Time> in_sync_times;
     Epoch epoch = 0;
   };
+  struct StagedValue {
+    std::string bytes;
+    std::set<LogPosition> positions;
+  };
   // A commit log and a timestamp.
   using RecordId = std::pair<VolumeId, Timestamp>;
   struct LoggedRecord {
@@ -82,6 +87,10 @@ class InvariantChecker : public DiskObserver {
   void check_release(RecordId id);
   // A record that an epoch start releases is neither acknowledged nor logged by a volume.
   void check_discard(RecordId id);
+  // The volumes of an acknowledged record have synced its staged values as durably as its client was told.
+  void check_staged_values(const wire::CommitRecord& record, v1::Durability durability);
+  // A volume logs every mutation of its part, unless an operator has accepted a loss.
+  void check_mutation_count(VolumeId volume, const wire::Commit& commit);
   void add_committed(VolumeId volume, LogPosition position);
   [[nodiscard]] v1::Durability measure_durability(VolumeId volume, LogPosition position) const;
   void check_in_sync_members(VolumeId volume);
@@ -94,6 +103,7 @@ class InvariantChecker : public DiskObserver {
   std::map<RecordId, LoggedRecord> records_;
   std::map<std::string, std::set<RecordId>> transaction_records_;
   std::map<RecordId, v1::Durability> acknowledged_durabilities_;
+  std::map<ValueId, StagedValue> staged_values_;
   std::set<RecordId> released_records_;
   std::set<RecordId> discarded_records_;
   // The last query for a decision: its volume and time.

@@ -141,6 +141,11 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   if (seed >= kFirstSerialReadSeed && seed % 7 == 0) options.disk.read_service_time = 10ms;
   if (seed >= kFirstWitnessSeed && seed % 3 == 0) options.witness_count = 3;
   if (seed >= kFirstWitnessSeed && seed % 3 == 1) options.spare_witness_count = 3;
+  // Small values then take the paths of large ones.
+  if (has_exactly_once && seed % 5 < 2) {
+    options.commit_limits.min_staged_bytes = random.choose<size_t>({2, 2, 1000});
+    options.commit_limits.max_unpaced_bytes = random.choose<size_t>({0, 8, SIZE_MAX});
+  }
   Scenario scenario(options);
   Cluster& cluster = scenario.get_cluster();
   World& world = scenario.get_world();

@@ -23,6 +23,12 @@ struct CommitLimits {
   // A log's records, with the retained ones, fit in one peer message.
   Budget counter{.log_bytes = 48 << 20, .volume_bytes = 16 << 20, .credit_bytes = 12 << 20};
   Budget deferrable{.log_bytes = 24 << 20, .volume_bytes = 12 << 20, .credit_bytes = 4 << 20};
+
+  // A value of this size is staged in its volume before its transaction locks. That saves writing it two more
+  // times, and costs a sync and a round trip.
+  size_t min_staged_bytes = 32 << 10;
+  // The staged values of a request up to this size travel to the members with their entries.
+  size_t max_unpaced_bytes = 256 << 10;
 };
 
 }  // namespace twinstore

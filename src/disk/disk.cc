@@ -60,12 +60,12 @@ int64_t get_used_size(const std::string& path, const struct stat& attributes) {
   return attributes.st_size - (is_sparse ? get_hole_bytes(attributes) : 0);
 }
 
-// Without the holes.
+// Without the holes, and the share of one link.
 int64_t get_size_or_zero(const fs::path& path) {
   struct stat attributes{};
-  return ::stat(path.c_str(), &attributes) == 0 && S_ISREG(attributes.st_mode)
-             ? get_used_size(path, attributes)
-             : 0;
+  if (::stat(path.c_str(), &attributes) != 0 || !S_ISREG(attributes.st_mode)) return 0;
+  const bool is_shared = path.native().ends_with(kSparseFileExtension) && attributes.st_nlink > 1;
+  return get_used_size(path, attributes) / (is_shared ? static_cast<int64_t>(attributes.st_nlink) : 1);
 }
 
 }  // namespace
@@ -310,7 +310,9 @@ Result<> Disk::access_metadata(std::string_view verb, const std::string& path,
 
 Result<> Disk::remove_file(const std::string& path) {
   TWINSTORE_TRY_IO(access_metadata("remove", path, [&](std::error_code& error) {
-    const int64_t size = get_size_or_zero(path);
+    const bool is_sparse = path.ends_with(kSparseFileExtension);
+    const auto lock = is_sparse ? std::unique_lock(link_mutex_) : std::unique_lock<std::mutex>();
+    const int64_t size = is_sparse && fs::hard_link_count(path, error) > 1 ? 0 : get_size_or_zero(path);
     if (fs::remove(path, error)) used_bytes_ -= size;
   }));
   return unsynced_writes_.remove_file(path);
@@ -327,9 +329,11 @@ Result<> Disk::rename_file(const std::string& source, const std::string& target)
 
 Result<> Disk::link_file(const std::string& source, const std::string& target) {
   return access_metadata("link", source, [&](std::error_code& error) {
+    const bool is_sparse = source.ends_with(kSparseFileExtension);
+    const auto lock = is_sparse ? std::unique_lock(link_mutex_) : std::unique_lock<std::mutex>();
     fs::create_hard_link(source, target, error);
-    // Each name counts, since removing either subtracts the size.
-    if (!error) used_bytes_ += get_size_or_zero(target);
+    // Each name of another file counts, since removing either subtracts the size.
+    if (!error && !is_sparse) used_bytes_ += get_size_or_zero(target);
   });
 }
 
@@ -346,7 +350,7 @@ Result<FileSize> Disk::measure_file(const std::string& path) {
     if (::stat(path.c_str(), &attributes) != 0) error.assign(errno, std::generic_category());
   }));
   return FileSize{static_cast<uint64_t>(attributes.st_size),
-                  static_cast<uint64_t>(get_used_size(path, attributes))};
+                  static_cast<uint64_t>(get_used_size(path, attributes)), attributes.st_nlink};
 }
 
 Result<bool> Disk::has_path(const std::string& path) {

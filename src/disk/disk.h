@@ -3,6 +3,7 @@
 #include <atomic>
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 #include <string_view>
@@ -36,6 +37,7 @@ enum class FileAccess : uint8_t {
 };
 
 // Only files with this extension may have holes, and the blob files of disk format 2.
+// The hard links of one with this extension together count as one file in the used bytes.
 inline constexpr std::string_view kSparseFileExtension = ".values";
 
 struct ByteRange {
@@ -47,6 +49,7 @@ struct FileSize {
   uint64_t logical_bytes = 0;
   // Without the holes.
   uint64_t used_bytes = 0;
+  uint64_t link_count = 0;
 };
 
 class Disk;
@@ -154,6 +157,8 @@ class Disk {
   IoScheduler scheduler_;
   UnsyncedWrites unsynced_writes_;
   std::atomic<int64_t> used_bytes_ = 0;
+  // Held while the number of links to a sparse file changes.
+  std::mutex link_mutex_;
   // The inode is 0 while no directory is pinned.
   std::atomic<uint64_t> pinned_device_ = 0;
   std::atomic<uint64_t> pinned_inode_ = 0;

@@ -3,6 +3,7 @@
 #include "common/keys.h"
 #include "common/stored_message.h"
 #include "replication/entry_body.h"
+#include "storage/value_spans.h"
 #include "transaction/command_codec.h"
 #include "transaction/record_cell.h"
 #include "transaction/record_operation.h"
@@ -49,6 +50,8 @@ void ChangeReplyBuilder::DecodedEntry::add_changes(const wire::Commit& commit, c
 
 void ChangeReplyBuilder::DecodedEntry::add_commands(const LogEntry& entry, const wire::ChangeRead& read,
                                                     const std::string& keyspace) {
+  // Only a staging is read without its value, and it changes no record.
+  if (has_omitted_value(*entry.payload)) return;
   visit_commands(decode_entry_body(*entry.payload).command, [&](CommandKind kind, std::string_view message) {
     if (kind == CommandKind::kCommit) {
       const auto commit = parse_stored<wire::Commit>(message);

@@ -99,11 +99,12 @@ void ChangeServer::read_entries(NodeId sender, const std::shared_ptr<ChangeReply
   const std::optional<LogRun> run =
       clip_run(replica.get_lineage(), {get_epoch_at(replica.get_lineage(), first), first, last});
   if (!run) return add_entries({});
-  replica.get_disk().store.read_log(
+  replica.get_disk().store.read_partial_log(
       read.volume(), *run,
       builder->has_unresolved_changes() ? kMaxLogReadBytes
                                         : std::min<size_t>(read.max_bytes(), kMaxLogReadBytes),
-      static_cast<WorkClass>(read.priority()), lifetime_.bind(std::move(add_entries)));
+      static_cast<WorkClass>(read.priority()), std::not_fn(&ValueSpan::is_staging),
+      lifetime_.bind(std::move(add_entries)));
 }
 
 const OwnerContext* ChangeServer::find_stopped_owner(HostedVolume& copy) const {

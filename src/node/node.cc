@@ -214,6 +214,10 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
       return statistics_.handle_reply(sender, message.statistics_reply());
     case wire::PeerMessage::kCommitResult:
       return commits_.handle_result(*message.mutable_commit_result());
+    case wire::PeerMessage::kValueFragment:
+    case wire::PeerMessage::kValueAck:
+    case wire::PeerMessage::kStageReply:
+      return stager_.handle_message(sender, message);
     default:
       return volumes_.handle_message(sender, message);
   }
@@ -254,6 +258,7 @@ void Node::handle_map_update(const wire::MapUpdate& update) {
   volumes_.resume_transactions();
   reads_.tick();
   commits_.tick(now);
+  stager_.tick();
   // The new revision in a heartbeat releases this node's leases, which the new owners wait for.
   if (has_lost_ownership) send_heartbeats();
 }
@@ -262,6 +267,7 @@ void Node::tick() {
   const Time now = runtime_.now();
   pauses_.record_progress(now);
   context_.in_flight.tick();
+  context_.values.tick();
   if (disks_.tick(volumes_)) send_report();
   volumes_.tick();
   scans_.tick();
@@ -269,6 +275,7 @@ void Node::tick() {
   scrubber_.tick();
   reads_.tick();
   commits_.tick(now);
+  stager_.tick();
 }
 
 void Node::schedule_deadline_tick(const RequestContext& request) {
@@ -281,6 +288,7 @@ void Node::schedule_deadline_tick(const RequestContext& request) {
     const Time tick_time = runtime_.now();
     volumes_.resume_transactions();
     commits_.tick(tick_time);
+    stager_.tick();
   }));
 }
 

@@ -21,7 +21,7 @@
 #include "replication/pacing/repair_pacer.h"
 #include "scan/replica_scrubber.h"
 #include "scan/scan_coordinator.h"
-#include "transaction/commit_router.h"
+#include "transaction/staging/value_stager.h"
 
 namespace twinstore {
 
@@ -113,8 +113,9 @@ class Node final : public PeerHandler, private RecordBackend {
   VolumeHost volumes_;
   ReadCoordinator reads_;
   CommitRouter commits_;
+  ValueStager stager_{context_, commits_};
   ScanCoordinator scans_;
-  const OutcomeBackend outcomes_{context_.map, std::bind_front(&CommitRouter::commit, &commits_),
+  const OutcomeBackend outcomes_{context_.map, std::bind_front(&ValueStager::commit, &stager_),
                                  std::bind_front(&ReadCoordinator::read_outcomes, &reads_),
                                  std::bind_front(&ReadCoordinator::report_outcome, &reads_),
                                  std::bind_front(&ScanCoordinator::scan, &scans_)};

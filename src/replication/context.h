@@ -10,6 +10,7 @@
 #include "replication/lease_table.h"
 #include "replication/pacing/resync_pacer.h"
 #include "replication/read_backlog.h"
+#include "replication/value_cache.h"
 #include "storage/disk_store.h"
 
 namespace twinstore {
@@ -28,6 +29,7 @@ struct NodeContext {
   CommitLimits commit_limits{};
   MemoryBudget memory{};
   mutable InFlightMessages in_flight{runtime, transport};
+  mutable ValueCache values{runtime, map};
   mutable MessageCache messages{};
 
   // Returns an empty message to fill and send at once. See MessageCache for the kinds.

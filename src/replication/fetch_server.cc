@@ -72,8 +72,9 @@ void FetchServer::handle_fetch(NodeId requester, const wire::Fetch& fetch) {
 
 void FetchServer::serve_entries(NodeId requester, const wire::Fetch& fetch, WorkClass work_class) {
   const wire::EntryRun& run = fetch.entries();
-  replica_.get_disk().store.read_log(
+  replica_.get_disk().store.read_partial_log(
       fetch.volume(), {run.epoch(), run.first(), run.last()}, fetch.max_bytes(), work_class,
+      make_fetch_filter(fetch),
       lifetime_.bind([this, requester, fetch](const std::vector<LogEntry>& entries) {
         if (entries.empty()) TWINSTORE_PROBE("resync.log_trimmed");
         wire::PeerMessage message = make_fetch_reply(

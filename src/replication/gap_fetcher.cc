@@ -227,6 +227,7 @@ void GapFetcher::send_fetch() {
     fetch.mutable_entries()->set_epoch(run.epoch);
     fetch.mutable_entries()->set_first(run.first);
     fetch.mutable_entries()->set_last(run.last);
+    context_.values.list_held_values(fetch);
   };
   if (!is_snapshot_step()) {
     if (!gap) return handle_failure();
@@ -297,6 +298,7 @@ void GapFetcher::handle_reply(wire::FetchReply& reply) {
 bool GapFetcher::store_entries(wire::FetchReply& reply) {
   const wire::EntryRun& requested = outstanding_->entries();
   const size_t reply_bytes = reply.ByteSizeLong();
+  if (!context_.values.try_restore_values(reply)) return false;
   std::vector<LogEntry> entries;
   for (std::string& payload : *reply.mutable_entries()) {
     const LogIndex index = requested.first() + entries.size();

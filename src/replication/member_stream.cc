@@ -18,6 +18,7 @@ MemberStream::MemberStream(const NodeContext& context, Replica& replica, const w
       is_in_sync_(find_member(config, replica.get_disk().id)->is_in_sync()) {}
 
 void MemberStream::handle_append(wire::Append& append) {
+  if (!context_.values.try_restore_values(append)) return send_ack(true);
   if (next_index_ == 0 && append.has_lineage()) {
     replica_.adopt_lineage(append.lineage());
     next_index_ = append.first_index();

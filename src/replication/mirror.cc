@@ -151,6 +151,8 @@ void Mirror::send_entries(Follower* follower, LogIndex first_index, LogIndex las
       forwarded.set_disk(other.disk);
       forwarded.set_incarnation(other.incarnation);
     }
+    // A follower may have asked for its own stream because it lacks a value.
+    if (follower == nullptr) context_.values.omit_held_values(append, node);
     if (follower != nullptr && !append.entries().empty()) {
       const InFlightMessages::Id id = make_restart_id(*follower);
       context_.in_flight.send_message(node, {&id, 1}, Lane::kData, message);
@@ -257,7 +259,9 @@ void forward_append(const NodeContext& context, wire::PeerMessage& message) {
   for (const wire::Append::Recipient& recipient : recipients) {
     append.set_disk(recipient.disk());
     append.set_incarnation(recipient.incarnation());
-    context.transport.send(context.map.get_disk(recipient.disk()).node(), Lane::kData, message);
+    const NodeId node = context.map.get_disk(recipient.disk()).node();
+    context.values.add_lacking_values(append, node);
+    context.transport.send(node, Lane::kData, message);
   }
   append.set_disk(own_disk);
   append.set_incarnation(own_incarnation);

@@ -41,6 +41,10 @@ Result<std::shared_ptr<const SortedRun>> CellBatch::build_run(const CellMap& cel
 
 Result<ValueExtent> CellBatch::append_value(std::string_view key, std::string_view value) {
   const ScopedWorkClass work_class(WorkClass::kBatch);
+  const Result<std::optional<ValueExtent>> adopted = values_.try_adopt(space_, key, value);
+  TWINSTORE_TRY_IO(adopted);
+  large_value_bytes_ += value.size();
+  if (const std::optional<ValueExtent>& extent = *adopted) return *extent;
   if (!writer_) {
     Result<ValueWriter> writer = values_.open_writer(space_);
     TWINSTORE_TRY_IO(writer);
@@ -50,7 +54,6 @@ Result<ValueExtent> CellBatch::append_value(std::string_view key, std::string_vi
   TWINSTORE_TRY_IO(extent);
   const uint64_t key_hash = compute_checksum(key);
   values_.add_values(space_, *writer_, value.size(), {&key_hash, 1});
-  large_value_bytes_ += value.size();
   return extent;
 }
 

@@ -9,6 +9,7 @@
 #include "storage/disk_log.h"
 #include "storage/generation_state.h"
 #include "storage/space_reserve.h"
+#include "storage/value_log.h"
 
 namespace twinstore {
 namespace {
@@ -19,6 +20,8 @@ constexpr Duration kMaintenanceInterval = 200ms;
 constexpr Duration kSegmentCompactionDelay = 500ms;
 // Bounds the size of the manifest.
 constexpr uint64_t kMaxDefaultRetentionBytes = uint64_t{64} << 30;
+// Deleting a record frees its value only once the log has released it, so a full disk retains few.
+constexpr uint64_t kFreeBytesPerRetainedValueByte = 2;
 
 class DirectoryStore final : public DiskStore {
  public:
@@ -29,6 +32,7 @@ class DirectoryStore final : public DiskStore {
         cells_(executor_, options_.pool, recovered.database, recovered.database->get_headers()),
         log_(executor_, options_.pool, *options_.disk, cells_, std::move(recovered.catalog),
              std::move(recovered.writer)),
+        value_log_(executor_, options_.pool, log_, cells_, recovered.database, recovered.value_files),
         verifier_(executor_, options_.pool, *options_.disk, log_.get_catalog(), recovered.database,
                   options_.scrub_interval, recovered.verification),
         space_(executor_, options_.pool, *options_.disk, recovered.database),
@@ -45,7 +49,7 @@ class DirectoryStore final : public DiskStore {
     std::vector<Task> close_tasks{log_.create_close_task(),       verifier_.create_close_task(),
                                   space_.create_close_task(),     maintenance_.create_close_task(),
                                   transfers_.create_close_task(), load_meter_.create_close_task(),
-                                  cells_.create_close_task()};
+                                  value_log_.create_close_task(), cells_.create_close_task()};
     options_.close_queue.submit(WorkClass::kCounter, [disk = options_.disk, lock = std::move(directory_lock_),
                                                       close_tasks = std::move(close_tasks)] {
       for (const Task& close : close_tasks) close();
@@ -59,7 +63,8 @@ class DirectoryStore final : public DiskStore {
     health.error = options_.session->get_error();
     health.io_stall = options_.disk->get_io_stall();
     std::tie(health.min_read_latency, health.max_read_latency) = load_meter_.get_read_latency_range();
-    health.queue_delay = std::max(health.queue_delay, cells_.get_queue_delay());
+    health.queue_delay =
+        std::max({health.queue_delay, cells_.get_queue_delay(), value_log_.get_queue_delay()});
     health.compaction_debt = cells_.get_compaction_debt();
     health.used_bytes = options_.disk->get_used_bytes();
     health.capacity_bytes = get_capacity_bytes();
@@ -73,10 +78,10 @@ class DirectoryStore final : public DiskStore {
 
   void append(VolumeId volume, std::vector<LogEntry> entries, Task on_synced) override {
     for (const LogEntry& entry : entries) load_meter_.add_log_bytes(entry.payload->size());
-    if (is_running()) log_.append(volume, std::move(entries), std::move(on_synced));
+    if (is_running()) value_log_.append(volume, std::move(entries), std::move(on_synced));
   }
   void write_metadata(VolumeId volume, std::string metadata) override {
-    if (is_running()) log_.write_metadata(volume, std::move(metadata));
+    if (is_running()) value_log_.write_metadata(volume, std::move(metadata));
   }
   [[nodiscard]] std::vector<LogRun> get_runs(VolumeId volume) const override { return log_.get_runs(volume); }
   [[nodiscard]] std::optional<LogIndex> find_overdue_index(VolumeId volume) const override {
@@ -84,7 +89,12 @@ class DirectoryStore final : public DiskStore {
   }
   void read_log(VolumeId volume, LogRun run, size_t max_bytes, WorkClass work_class,
                 std::function<void(std::vector<LogEntry>)> done) override {
-    if (is_running()) log_.read_log(volume, run, max_bytes, work_class, std::move(done));
+    read_partial_log(volume, run, max_bytes, work_class, nullptr, std::move(done));
+  }
+  void read_partial_log(VolumeId volume, LogRun run, size_t max_bytes, WorkClass work_class,
+                        ValueFilter is_needed, std::function<void(std::vector<LogEntry>)> done) override {
+    if (is_running())
+      value_log_.read_log(volume, run, max_bytes, work_class, std::move(is_needed), std::move(done));
   }
 
   void write(StoreBatch batch, Task on_visible) override {
@@ -134,7 +144,7 @@ class DirectoryStore final : public DiskStore {
     if (!is_running()) return;
     transfers_.cancel_ingestions(volume, std::nullopt);
     cells_.remove_volume(volume);
-    log_.remove_volume(volume);
+    value_log_.remove_volume(volume);
   }
 
  private:
@@ -150,9 +160,12 @@ class DirectoryStore final : public DiskStore {
   }
 
   void run_maintenance() {
-    log_.run_maintenance(options_.log_retention_bytes != 0
-                             ? options_.log_retention_bytes
-                             : std::min(get_capacity_bytes() / 10, kMaxDefaultRetentionBytes));
+    const uint64_t retention_bytes = options_.log_retention_bytes != 0
+                                         ? options_.log_retention_bytes
+                                         : std::min(get_capacity_bytes() / 10, kMaxDefaultRetentionBytes);
+    log_.run_maintenance(retention_bytes);
+    value_log_.run_maintenance(
+        std::min(retention_bytes, get_space().free_bytes / kFreeBytesPerRetainedValueByte));
     log_.compact_segments(std::min(options_.reclaim_interval, kSegmentCompactionDelay),
                           verifier_.get_open_segment());
     verifier_.advance_verification();
@@ -166,6 +179,7 @@ class DirectoryStore final : public DiskStore {
   AsyncExecutor executor_;
   CellStore cells_;
   DiskLog log_;
+  ValueLog value_log_;
   DiskVerifier verifier_;
   SpaceMonitor space_;
   DiskLoadMeter load_meter_;

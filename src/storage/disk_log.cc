@@ -86,6 +86,11 @@ void DiskLog::remove_volume(VolumeId volume) {
   add_record({.type = RecordType::kRemoval, .volume = volume}, nullptr);
 }
 
+void DiskLog::trim_volumes(const std::map<VolumeId, LogIndex>& last_indexes, Task on_durable) {
+  for (const auto& [volume, index] : last_indexes) catalog_.remove_entries(volume, {kAnyEpoch, 0, index});
+  write_manifest(std::move(on_durable));
+}
+
 DiskLog::Group& DiskLog::get_open_group(VolumeId volume) {
   std::deque<Group>& groups = is_commit_log(volume) ? commit_groups_ : volume_groups_;
   // The next frame takes the first group, so no later entry of a commit log overtakes the outline.

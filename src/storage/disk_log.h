@@ -24,6 +24,8 @@ class DiskLog {
   void append(VolumeId volume, std::vector<LogEntry> entries, Task on_synced);
   void write_metadata(VolumeId volume, std::string metadata);
   void remove_volume(VolumeId volume);
+  // Drops each volume's entries up to its index, which its cells durably reflect.
+  void trim_volumes(const std::map<VolumeId, LogIndex>& last_indexes, Task on_durable);
   [[nodiscard]] std::vector<LogRun> get_runs(VolumeId volume) const;
   [[nodiscard]] std::optional<LogIndex> find_overdue_index(VolumeId volume) const;
   void read_log(VolumeId volume, LogRun run, size_t max_bytes, WorkClass work_class,

@@ -108,6 +108,9 @@ Result<RecoveredDisk> recover_disk(Disk& disk, const DiskClaim& claim, const Cel
   const bool verifies_all_files = *is_suspect || !log->damage.empty();
   if (verifies_all_files) log = recover_log(disk, LogVerification::kAllSegments);
   TWINSTORE_TRY_IO(log);
+  if (verifies_all_files) TWINSTORE_TRY_IO(verify_logged_values(disk, *log));
+  auto value_files = list_logged_value_files(disk, log->catalog);
+  TWINSTORE_TRY_IO(value_files);
   const auto database = std::make_shared<CellDatabase>(disk, get_cell_directory(disk), options);
   if (log->catalog.uuid.empty()) TWINSTORE_TRY_IO(format_cells(*database));
   auto cells = survey_cells(
@@ -134,6 +137,7 @@ Result<RecoveredDisk> recover_disk(Disk& disk, const DiskClaim& claim, const Cel
                        .recorded_uuids = std::move(identity->recorded_uuids),
                        .incarnations = std::move(*incarnations),
                        .catalog = std::move(log->catalog),
+                       .value_files = std::move(*value_files),
                        .writer = std::move(*writer),
                        .database = database,
                        .verification = *verification,

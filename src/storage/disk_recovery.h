@@ -5,6 +5,7 @@
 #include "storage/disk_verifier.h"
 #include "storage/log_catalog.h"
 #include "storage/segment_writer.h"
+#include "storage/value_log_files.h"
 
 namespace twinstore {
 
@@ -14,6 +15,7 @@ struct RecoveredDisk {
   std::vector<std::string> recorded_uuids;
   std::vector<Incarnation> incarnations;
   LogCatalog catalog;
+  std::vector<LoggedValueFile> value_files;
   std::shared_ptr<SegmentWriter> writer;
   std::shared_ptr<CellDatabase> database;
   VerificationProgress verification;

@@ -42,6 +42,10 @@ struct LogRun {
   LogIndex last = 0;
 };
 
+// Tells whether the reader of an entry needs one of its staged values. See value_spans.h.
+struct ValueSpan;
+using ValueFilter = std::function<bool(const ValueSpan&)>;
+
 // A volume's cells live in a generation, so that a snapshot can be installed beside the old copy.
 struct CellSpace {
   VolumeId volume = 0;
@@ -200,7 +204,8 @@ class DiskStore {
   virtual void set_scrub_interval(Duration /*interval*/) {}
 
   // Callbacks run in call order, each after its entries and all earlier appends and metadata are synced.
-  // With no entries, it only waits for those. Commit logs have one such order, and other volumes another.
+  // With no entries, it only waits for those. Commit logs have one such order, and other volumes another,
+  // which only a volume with staged values may fall behind.
   // Few requests wait for the entries of other volumes, so those may wait a few tens of milliseconds to share
   // a sync, unless metadata or an append without entries follows.
   virtual void append(VolumeId volume, std::vector<LogEntry> entries, Task on_synced) = 0;
@@ -217,6 +222,9 @@ class DiskStore {
   // stop earlier, and returns none only if the first is not stored.
   virtual void read_log(VolumeId volume, LogRun run, size_t max_bytes, WorkClass work_class,
                         std::function<void(std::vector<LogEntry>)> done) = 0;
+  // Like read_log(), without the values that `is_needed` rejects. It is asked once for each, in order.
+  virtual void read_partial_log(VolumeId volume, LogRun run, size_t max_bytes, WorkClass work_class,
+                                ValueFilter is_needed, std::function<void(std::vector<LogEntry>)> done);
 
   // Batches are applied in call order, and a crash keeps a prefix of each volume's. `on_visible` runs when
   // reads see the batch; it is durable only after a later flush().

@@ -55,6 +55,20 @@ void LogCatalog::add_entries(SegmentId segment, const LogFrame& frame) {
   }
 }
 
+void LogCatalog::remove_entries(VolumeId volume, LogRun range) {
+  const auto found = volumes.find(volume);
+  if (found == volumes.end()) return;
+  std::vector<SegmentRun>& kept = found->second.runs;
+  for (const auto& [segment, run] : std::exchange(kept, {})) {
+    if (!overlaps_range(run, range)) {
+      kept.push_back({segment, run});
+      continue;
+    }
+    if (run.first < range.first) kept.push_back({segment, {run.epoch, run.first, range.first - 1}});
+    if (run.last > range.last) kept.push_back({segment, {run.epoch, range.last + 1, run.last}});
+  }
+}
+
 std::set<VolumeId> LogCatalog::remove_unreadable_entries(SegmentId segment, const LogCatalog& readable) {
   std::set<VolumeId> damaged;
   for (auto& [id, volume] : volumes) {

@@ -12,6 +12,14 @@ struct SegmentRun {
   LogRun run;
 };
 
+// In a range of entries, it matches those of every epoch.
+inline constexpr Epoch kAnyEpoch = 0;
+
+inline bool overlaps_range(const LogRun& run, const LogRun& range) {
+  return (range.epoch == kAnyEpoch || run.epoch == range.epoch) && run.first <= range.last &&
+         range.first <= run.last;
+}
+
 struct VolumeLog {
   std::string metadata;
   // By segment. Runs may overlap.
@@ -34,6 +42,7 @@ struct LogCatalog {
   // Applies only the frame's entries.
   void add_entries(SegmentId segment, const LogFrame& frame);
   void remove_segments(const std::set<SegmentId>& segments);
+  void remove_entries(VolumeId volume, LogRun range);
   // Removes those entries of `segment` that `readable` lacks, and returns their volumes.
   std::set<VolumeId> remove_unreadable_entries(SegmentId segment, const LogCatalog& readable);
   // The end offset and runs of `segment` alone. Empty if it was trimmed.

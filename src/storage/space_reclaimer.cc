@@ -90,6 +90,7 @@ Result<> SpaceReclaimer::find_value_garbage(CellSpace space) {
 
   std::vector<FileGarbage>& files = garbage_[space] = {};
   for (const auto& [number, size] : file_sizes) {
+    if (values.was_logged(space, number)) continue;
     const auto live = std::ranges::equal_range(extents, number, {}, &ValueExtent::file);
     FileGarbage file{.number = number, .size = size};
     if (!live.empty()) file.holes = find_holes(live, size);

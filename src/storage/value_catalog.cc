@@ -7,7 +7,6 @@
 namespace twinstore {
 namespace {
 
-constexpr uint64_t kMaxFileBytes = uint64_t{256} << 20;
 constexpr std::string_view kTemporarySuffix = ".tmp";
 constexpr size_t kMaxSampleCount = 128;
 
@@ -40,7 +39,7 @@ Result<> ValueCatalog::load(const std::vector<CellSpace>& indexed_spaces) {
     TWINSTORE_TRY_IO(size);
     spaces[id->first].file_sizes[id->second] = size->logical_bytes;
     spaces[id->first].scanned_bytes += size->used_bytes;
-    last_number = std::max(last_number, id->second);
+    if (id->second < kFirstLoggedValueFile) last_number = std::max(last_number, id->second);
   }
   for (auto& [id, space] : spaces) space.filter = RebuiltFilter();
   const std::lock_guard lock(mutex_);
@@ -71,7 +70,7 @@ ValueFileNumber ValueCatalog::reserve_number() {
 Result<ValueWriter> ValueCatalog::open_writer(CellSpace space) {
   std::unique_lock lock(mutex_);
   Space& state = spaces_[space];
-  const bool is_new = state.active_file == 0 || state.file_sizes[state.active_file] >= kMaxFileBytes;
+  const bool is_new = state.active_file == 0 || state.file_sizes[state.active_file] >= kMaxValueFileBytes;
   if (is_new) state.active_file = ++last_number_;
   const ValueFileNumber number = state.active_file;
   lock.unlock();
@@ -85,6 +84,64 @@ void ValueCatalog::add_values(CellSpace space, const ValueWriter& writer, uint64
   state.file_sizes[writer.get_number()] = writer.get_size();
   state.added_bytes += value_bytes;
   state.filter.add_hashes(key_hashes);
+}
+
+Result<bool> ValueCatalog::try_link_file(CellSpace space, ValueFileNumber number) {
+  {
+    const std::lock_guard lock(mutex_);
+    const auto state = spaces_.find(space);
+    if (state != spaces_.end() && state->second.file_sizes.contains(number)) return true;
+  }
+  Disk& disk = directory_.disk;
+  const std::string source = get_log_value_directory(disk).get_file_path({space.volume}, number);
+  Result<bool> is_linked = disk.measure_file(source).and_then([&](FileSize size) -> Result<bool> {
+    // Each generation punches holes wherever its own index has no value.
+    if (size.link_count > 1) return false;
+    return disk.link_file(source, directory_.get_file_path(space, number)).map([] { return true; });
+  });
+  if (!is_linked && is_linked.error().code == ErrorCode::kNotFound) return false;
+  if (is_linked.value_or(false)) TWINSTORE_TRY_IO(disk.sync_directory(directory_.path));
+  return is_linked;
+}
+
+Result<std::optional<ValueExtent>> ValueCatalog::try_adopt(CellSpace space, std::string_view key,
+                                                           std::string_view cell) {
+  std::optional<ValueExtent> extent = log_index_.find_cell(space.volume, cell);
+  if (!extent) return std::nullopt;
+  const Result<bool> is_linked = try_link_file(space, extent->file);
+  TWINSTORE_TRY_IO(is_linked);
+  if (!*is_linked) return std::nullopt;
+  extent->checksum = compute_checksum(cell);
+  const uint64_t key_hash = compute_checksum(key);
+  const std::lock_guard lock(mutex_);
+  Space& state = spaces_[space];
+  uint64_t& size = state.file_sizes[extent->file];
+  size = std::max(size, extent->offset + extent->size);
+  state.added_bytes += cell.size();
+  state.filter.add_hashes({&key_hash, 1});
+  state.needs_scan |= !log_index_.has_file(extent->file);
+  return extent;
+}
+
+Result<> ValueCatalog::release_logged_file(VolumeId volume, ValueFileNumber number, uint64_t size) {
+  {
+    const std::lock_guard lock(mutex_);
+    log_index_.remove_file(number);
+    for (auto state = spaces_.lower_bound({volume, 0}); state != spaces_.upper_bound({volume, UINT32_MAX});
+         ++state) {
+      const auto file = state->second.file_sizes.find(number);
+      if (file == state->second.file_sizes.end()) continue;
+      file->second = std::max(file->second, size);
+      state->second.needs_scan = true;
+    }
+  }
+  return directory_.disk.remove_file(
+      get_log_value_directory(directory_.disk).get_file_path({volume}, number));
+}
+
+bool ValueCatalog::was_logged(CellSpace space, ValueFileNumber number) const {
+  const std::lock_guard lock(mutex_);
+  return spaces_.at(space).logged_files.contains(number);
 }
 
 bool ValueCatalog::has_values(CellSpace space) const {
@@ -127,6 +184,10 @@ ValueFileSizes ValueCatalog::begin_index_scan(CellSpace space) {
   state.needs_scan = false;
   state.filter.begin_rebuild();
   state.scanned_bytes += std::exchange(state.added_bytes, 0);
+  state.logged_files.clear();
+  for (const auto& [number, size] : state.file_sizes) {
+    if (log_index_.has_file(number)) state.logged_files.insert(number);
+  }
   return state.file_sizes;
 }
 

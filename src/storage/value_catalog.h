@@ -5,6 +5,7 @@
 
 #include "storage/key_filter.h"
 #include "storage/value_file.h"
+#include "storage/value_log_index.h"
 
 namespace twinstore {
 
@@ -41,6 +42,13 @@ class ValueCatalog {
   void add_values(CellSpace space, const ValueWriter& writer, uint64_t value_bytes,
                   std::span<const uint64_t> key_hashes);
 
+  [[nodiscard]] ValueLogIndex& get_log_index() { return log_index_; }
+  // Like a write and add_values(), but without writing, if the log has the cell's value in one of its files.
+  // Blocks.
+  Result<std::optional<ValueExtent>> try_adopt(CellSpace space, std::string_view key, std::string_view cell);
+  // Deletes the log's link to a file of `size` bytes, to which no entry refers any more. Blocks.
+  Result<> release_logged_file(VolumeId volume, ValueFileNumber number, uint64_t size);
+
   [[nodiscard]] bool has_values(CellSpace space) const;
   // Call before a key is overwritten or deleted. False if it certainly has no large value.
   bool release_key(CellSpace space, std::string_view key);
@@ -50,8 +58,10 @@ class ValueCatalog {
   // The generations whose index should be read again, because values may have died or many were added.
   [[nodiscard]] std::vector<CellSpace> list_changed_spaces() const;
   // Call before and after reading the index of `space`. A byte of the returned files that the index does
-  // not refer to is dead.
+  // not refer to is dead, unless was_logged().
   ValueFileSizes begin_index_scan(CellSpace space);
+  // Whether the log still needed the file when the last scan began.
+  [[nodiscard]] bool was_logged(CellSpace space, ValueFileNumber number) const;
   void finish_index_scan(CellSpace space, const ValueIndexSummary& summary);
   // Forgets a file, unless it has grown beyond `size`. Returns whether it did.
   bool remove_file(CellSpace space, ValueFileNumber number, uint64_t size);
@@ -73,9 +83,14 @@ class ValueCatalog {
     // Since the last scan began.
     uint64_t added_bytes = 0;
     std::vector<std::string> sample_keys;
+    std::set<ValueFileNumber> logged_files;
   };
 
+  // Returns false if the log has released the file, or another generation has it.
+  Result<bool> try_link_file(CellSpace space, ValueFileNumber number);
+
   const ValueDirectory directory_;
+  ValueLogIndex log_index_;
   mutable std::mutex mutex_;
   std::map<CellSpace, Space> spaces_;
   ValueFileNumber last_number_ = 0;

@@ -23,6 +23,8 @@ std::string ValueDirectory::get_file_path(CellSpace space, ValueFileNumber numbe
   return path + '/' + format_file_name(space, number);
 }
 
+ValueDirectory get_log_value_directory(Disk& disk) { return {disk, disk.get_directory() / "log-values"}; }
+
 std::optional<std::pair<CellSpace, ValueFileNumber>> parse_value_file_name(const std::string& name) {
   const std::vector<std::string> fields = absl::StrSplit(name, absl::ByAnyChar("-."));
   CellSpace space;
@@ -95,8 +97,12 @@ Result<size_t> ValueReader::read_range(ValueFileNumber number, FileAccess access
   return file_->read(offset, buffer);
 }
 
-Result<> ValueReader::check_value(const ValueExtent& extent, std::string_view value) const {
-  if (value.size() == extent.size && compute_checksum(value) == extent.checksum) return {};
+Result<std::string_view> ValueReader::finish_value(const ValueExtent& extent, std::span<char> value) const {
+  if (value.size() == extent.size) {
+    if (extent.version) store_integer(value.data(), *extent.version);
+    const std::string_view bytes(value.data(), value.size());
+    if (compute_checksum(bytes) == extent.checksum) return bytes;
+  }
   return make_error(ErrorCode::kDataLoss, "the value of {} bytes at offset {} of {} fails its checksum",
                     extent.size, extent.offset, directory_.get_file_path(space_, extent.file));
 }
@@ -107,7 +113,7 @@ Result<> ValueReader::resolve_reference(std::string_view key, std::string& store
   const ValueExtent& extent = reference->extent;
   stored.resize(extent.size);
   return read_range(extent.file, FileAccess::kRead, extent.offset, stored).and_then([&](size_t size) {
-    return check_value(extent, {stored.data(), size});
+    return finish_value(extent, {stored.data(), size}).map([](std::string_view) {});
   });
 }
 
@@ -127,10 +133,9 @@ Result<std::string_view> ValueReader::read_uncached(const ValueExtent& extent) {
     TWINSTORE_TRY_IO(count);
   }
   previous_end_ = end;
-  const std::string_view buffered(buffer_.value().data(), buffered_range_.size);
-  const std::string_view value =
-      buffered.substr(std::min(buffered.size(), extent.offset - buffered_range_.offset), extent.size);
-  return check_value(extent, value).map([&] { return value; });
+  const uint64_t start = std::min(buffered_range_.size, extent.offset - buffered_range_.offset);
+  return finish_value(
+      extent, {buffer_.value().data() + start, std::min<size_t>(extent.size, buffered_range_.size - start)});
 }
 
 }  // namespace twinstore

@@ -19,6 +19,9 @@ struct ValueDirectory {
   std::string path;
 };
 
+// Holds the log's files, each as generation 0 of its volume.
+ValueDirectory get_log_value_directory(Disk& disk);
+
 // Empty if `name` is not that of a value file.
 std::optional<std::pair<CellSpace, ValueFileNumber>> parse_value_file_name(const std::string& name);
 
@@ -58,11 +61,14 @@ class ValueReader {
   // Reads the value from the device, bypassing all caches, and reads ahead if it follows the previous one.
   // The result is valid until the next call. Do not mix it with resolve_reference().
   Result<std::string_view> read_uncached(const ValueExtent& extent);
+  // Frees the descriptor. The last result stays valid.
+  void close_file() { file_.reset(); }
 
  private:
   Result<size_t> read_range(ValueFileNumber number, FileAccess access, uint64_t offset,
                             std::span<char> buffer);
-  [[nodiscard]] Result<> check_value(const ValueExtent& extent, std::string_view value) const;
+  // Gives `value` the extent's version, and checks it.
+  [[nodiscard]] Result<std::string_view> finish_value(const ValueExtent& extent, std::span<char> value) const;
 
   const ValueDirectory& directory_;
   const CellSpace space_;

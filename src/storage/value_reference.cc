@@ -9,9 +9,15 @@ namespace {
 // No cell of disk format 2 starts with it: there, the first 8 bytes are a timestamp.
 constexpr std::string_view kReferencePrefix = "\xff\xff\xff\xff\xff\xff\xff\xff";
 
+// Set in the stored file number of an extent that ends with a version.
+constexpr uint64_t kVersionFlag = uint64_t{1} << 63;
+
 ValueExtent read_extent(ByteReader& reader) {
-  return {reader.read_integer<ValueFileNumber>(), reader.read_integer<uint64_t>(),
-          reader.read_integer<uint32_t>(), reader.read_integer<uint64_t>()};
+  ValueExtent extent{reader.read_integer<ValueFileNumber>(), reader.read_integer<uint64_t>(),
+                     reader.read_integer<uint32_t>(), reader.read_integer<uint64_t>()};
+  if ((extent.file & kVersionFlag) != 0) extent.version = reader.read_integer<uint64_t>();
+  extent.file &= ~kVersionFlag;
+  return extent;
 }
 
 }  // namespace
@@ -23,10 +29,11 @@ bool is_large_value(std::string_view key, std::string_view value) {
 
 std::string encode_extent(const ValueExtent& extent) {
   std::string bytes;
-  append_integer(bytes, extent.file);
+  append_integer(bytes, extent.file | (extent.version ? kVersionFlag : 0));
   append_integer(bytes, extent.offset);
   append_integer(bytes, extent.size);
   append_integer(bytes, extent.checksum);
+  if (extent.version) append_integer(bytes, *extent.version);
   return bytes;
 }
 

@@ -10,7 +10,12 @@ namespace twinstore {
 
 inline constexpr size_t kMinLargeValueBytes = size_t{8} << 10;
 
+// A value file ends with the value that reaches this size.
+inline constexpr uint64_t kMaxValueFileBytes = uint64_t{256} << 20;
+
 using ValueFileNumber = uint64_t;
+// The files from this number on were written by the log. The cells have hard links to them.
+inline constexpr ValueFileNumber kFirstLoggedValueFile = uint64_t{1} << 60;
 
 // Where a large value lies.
 struct ValueExtent {
@@ -18,6 +23,8 @@ struct ValueExtent {
   uint64_t offset = 0;
   uint32_t size = 0;
   uint64_t checksum = 0;
+  // Replaces the first 8 bytes in the file: the log wrote the value before it had a version.
+  std::optional<uint64_t> version = std::nullopt;
 
   auto operator<=>(const ValueExtent&) const = default;
 };

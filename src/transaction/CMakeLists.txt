@@ -1,1 +1,1 @@
-add_twinstore_library(transaction twinstore_replication absl::btree absl::node_hash_map SUBDIRECTORIES snapshot)
+add_twinstore_library(transaction twinstore_replication absl::btree absl::node_hash_map SUBDIRECTORIES snapshot staging)

@@ -84,6 +84,13 @@ void Attempt::finish_check() {
     // The write set has shrunk to one failure domain since the Lock arrived.
     if (durability_ == v1::DURABILITY_UNSPECIFIED) return refuse({});
   }
+  if (records_.has_value_reference() &&
+      !writer_.get_staged_values().try_pin(lock_.mutations(), value_pins_)) {
+    // The node that received the request stages its values again.
+    wire::Vote vote;
+    vote.set_is_overloaded(true);
+    return refuse(std::move(vote));
+  }
   stage_ = Stage::kVoted;
   has_voted = true;
   timestamp_ = owner_.clock.generate_timestamp();

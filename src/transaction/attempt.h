@@ -57,6 +57,7 @@ class Attempt final : public LockRequest {
   const NodeId coordinator_;
   wire::Lock lock_;
   AttemptRecords records_;
+  StagedValueSet::Pins value_pins_;
   Stage stage_ = Stage::kWaitingForCredit;
   // Of the vote.
   Timestamp timestamp_ = 0;

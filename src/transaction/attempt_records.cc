@@ -17,6 +17,7 @@ void AttemptRecords::add_locks(LockRequest& request) {
   for (const RecordOperation& mutation : decode_operations(lock_.mutations())) {
     if (!mutation.is_add()) {
       request.add_lock(mutation.key, LockMode::kOverwrite);
+      has_value_reference_ |= mutation.has_value_reference();
       continue;
     }
     adds_.push_back(mutation);

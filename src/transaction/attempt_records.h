@@ -24,6 +24,7 @@ class AttemptRecords {
 
   // In the fields of a vote; empty if the attempt keeps its locks.
   std::optional<wire::Vote> take_refusal();
+  [[nodiscard]] bool has_value_reference() const { return has_value_reference_; }
   [[nodiscard]] const auto& get_results() const { return results_; }
   // Of an add that fails on the record itself, whatever other adds do; otherwise empty.
   [[nodiscard]] const std::string& get_error() const { return error_; }
@@ -40,6 +41,7 @@ class AttemptRecords {
   const wire::Lock& lock_;
   absl::InlinedVector<RecordOperation, 1> adds_;
   absl::InlinedVector<std::string, 2> outcome_keys_;
+  bool has_value_reference_ = false;
   bool has_begun_adds_ = false;
   bool has_loaded_conflicts_ = false;
   int pending_load_count_ = 0;

@@ -19,7 +19,10 @@ enum class CommandKind : uint8_t {
   kRelease,
   // A VolumeCheckpoint with the applied records only. It changes nothing.
   kAppliedRecords,
-  kLogExclusion
+  kLogExclusion,
+  // These two are no protobuf messages. See storage/value_spans.h and staging/staged_value.h.
+  kValueTable = 10,
+  kStagedValue = 11,
 };
 
 inline void append_command(std::string& commands, CommandKind kind,

@@ -17,13 +17,26 @@ CommandLog::CommandLog(Runtime& runtime, Mirror& mirror)
       mirror_(mirror),
       phase_(kTickInterval * (mirror.get_volume() % (kLazyFlushInterval / kTickInterval))) {}
 
+void CommandLog::open_batch() {
+  if (!batch_.empty()) return;
+  const Time now = runtime_.get_task_time();
+  flush_time_ = now + kLazyFlushInterval - (now + phase_) % kLazyFlushInterval;
+}
+
 void CommandLog::add_command(CommandKind kind, const google::protobuf::MessageLite& message) {
-  if (batch_.empty()) {
-    const Time now = runtime_.get_task_time();
-    flush_time_ = now + kLazyFlushInterval - (now + phase_) % kLazyFlushInterval;
-  }
+  open_batch();
   append_command(batch_, kind, message);
   if (batch_.size() >= kMaxBatchBytes) flush();
+}
+
+void CommandLog::add_encoded_command(std::string_view command) {
+  open_batch();
+  batch_ += command;
+}
+
+void CommandLog::add_entry(std::string commands) {
+  flush();
+  mirror_.propose(std::move(commands));
 }
 
 void CommandLog::flush_soon() {

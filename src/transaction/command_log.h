@@ -12,12 +12,16 @@ class CommandLog {
   CommandLog(Runtime& runtime, Mirror& mirror);
 
   void add_command(CommandKind kind, const google::protobuf::MessageLite& message);
+  void add_encoded_command(std::string_view command);
+  // Proposes the commands added so far, and then `commands` as one entry.
+  void add_entry(std::string commands);
   // Proposes the commands added so far, together with any added in this turn of the event loop, or
   // on a busy loop within its batching interval.
   void flush_soon();
   void tick();
 
  private:
+  void open_batch();
   void flush();
 
   Runtime& runtime_;

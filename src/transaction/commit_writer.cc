@@ -10,7 +10,7 @@ size_t estimate_bytes(const wire::Commit& commit) {
 
 }  // namespace
 
-CommitWriter::CommitWriter(OwnerContext& owner) : owner_(owner) {
+CommitWriter::CommitWriter(OwnerContext& owner, StagedValueSet& values) : owner_(owner), values_(values) {
   owner_.state.set_observer(this);
   owner_.find_pending_commits = std::bind_front(&CommitWriter::find_pending_commits, this);
 }
@@ -18,6 +18,7 @@ CommitWriter::CommitWriter(OwnerContext& owner) : owner_(owner) {
 CommitWriter::~CommitWriter() { owner_.state.set_observer(nullptr); }
 
 void CommitWriter::write_commit(wire::Commit&& commit) {
+  const ValueOffsets values = values_.resolve_commit(commit);
   owner_.clock.observe(commit.timestamp());
   // A takeover replays its commits in timestamp order, before any vote.
   commit.set_later_commit_offset(
@@ -33,7 +34,8 @@ void CommitWriter::write_commit(wire::Commit&& commit) {
   for (const RecordWrite& write : logged.writes) {
     if (write.is_outcome) owner_.snapshots.record_outcome(write);
   }
-  owner_.log.add_command(CommandKind::kCommit, logged.commit);
+  values.empty() ? owner_.log.add_command(CommandKind::kCommit, logged.commit)
+                 : owner_.log.add_entry(make_commit_entry(logged.commit, values));
   owner_.records.end_adds(logged.commit);
 }
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "transaction/owner_context.h"
+#include "transaction/staging/staged_value_set.h"
 
 namespace twinstore {
 
@@ -10,7 +10,7 @@ namespace twinstore {
 // commit log holds them. That log is told when the volume has committed them too.
 class CommitWriter final : private VolumeState::Observer {
  public:
-  explicit CommitWriter(OwnerContext& owner);
+  CommitWriter(OwnerContext& owner, StagedValueSet& values);
   ~CommitWriter() override;
 
   // The caller has begun the commit's adds in the record view, and calls this in each key's version order
@@ -23,6 +23,7 @@ class CommitWriter final : private VolumeState::Observer {
   [[nodiscard]] bool has_credit(WorkClass work_class) const;
   // Whether commits wait for the volume's log, and it has lately committed none.
   [[nodiscard]] bool is_stalled() const;
+  [[nodiscard]] const StagedValueSet& get_staged_values() const { return values_; }
 
  private:
   struct LoggedCommit {
@@ -38,6 +39,7 @@ class CommitWriter final : private VolumeState::Observer {
       Timestamp timestamp) const;
 
   OwnerContext& owner_;
+  StagedValueSet& values_;
   // Not yet committed, in log order.
   std::deque<LoggedCommit> logged_;
   size_t logged_bytes_ = 0;

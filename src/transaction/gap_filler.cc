@@ -17,6 +17,8 @@ GapFiller::GapFiller(VolumeState& state, CellBuffer& cells, std::vector<wire::Co
     return end.state ? !applied.contains(commit.log(), commit.timestamp())
                      : commit.vote_epoch() >= end.next_epoch;
   });
+  ++load_count_;
+  values_.load_values(cells_, commits_, [this] { --load_count_; });
   for (const wire::Commit& commit : commits_) {
     for (const RecordOperation& mutation : decode_operations(commit.mutations())) {
       if (!mutation.is_add()) continue;
@@ -30,6 +32,7 @@ bool GapFiller::try_apply() {
   if (load_count_ > 0) return false;
   for (wire::Commit& commit : std::exchange(commits_, {})) {
     TWINSTORE_PROBE("salvage.apply_record_at_gap");
+    values_.resolve_commit(commit);
     records_.add_sums(commit);
     // The next sum of each key starts from this one.
     const WriteList writes(commit);
@@ -43,6 +46,15 @@ bool GapFiller::try_apply() {
 AffectedAddFinder::AffectedAddFinder(CellBuffer& cells, const std::vector<wire::Commit>& commits,
                                      Timestamp gap_end) {
   for (const wire::Commit& commit : commits) {
+    for (const ValueId& id : list_value_references(commit.mutations())) {
+      ++load_count_;
+      cells.read_head(
+          make_staged_key(id), WorkClass::kCounter,
+          lifetime_.bind([this, timestamp = commit.timestamp()](const std::optional<CellHead>& head) {
+            --load_count_;
+            if (!head) max_timestamp_ = std::max(max_timestamp_, timestamp);
+          }));
+    }
     for (const RecordOperation& mutation : decode_operations(commit.mutations())) {
       if (!mutation.is_add()) continue;
       ++load_count_;

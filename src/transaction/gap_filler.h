@@ -1,6 +1,7 @@
 #pragma once
 
 #include "transaction/record_view.h"
+#include "transaction/staging/staged_value.h"
 #include "transaction/volume_state.h"
 
 namespace twinstore {
@@ -13,7 +14,8 @@ class GapFiller {
   // `commits` is the result of the takeover barrier.
   GapFiller(VolumeState& state, CellBuffer& cells, std::vector<wire::Commit> commits, const GapEnd& end);
 
-  // Returns false, and applies nothing, while the records that they add to are being read.
+  // Returns false, and applies nothing, while their staged values and the records that they add to are being
+  // read.
   bool try_apply();
 
  private:
@@ -21,18 +23,19 @@ class GapFiller {
   CellBuffer& cells_;
   RecordView records_{cells_};
   std::vector<wire::Commit> commits_;
+  StagedValueLoader values_;
   int load_count_ = 0;
 };
 
 // A commit log holds only an add's delta. After a salvage, the takeover adds it to a record that may lack the
-// gap's writes, unless an entry after the gap wrote that record.
+// gap's writes, unless an entry after the gap wrote that record. The gap may also have held a staged value.
 class AffectedAddFinder {
  public:
   // `commits` are those that the takeover will replay.
   AffectedAddFinder(CellBuffer& cells, const std::vector<wire::Commit>& commits, Timestamp gap_end);
 
-  // Of the adds whose records are older than `gap_end`; 0 if there is none. Empty while records are being
-  // read.
+  // Of the adds whose records are older than `gap_end`, and the puts whose values are lost; 0 if there is
+  // none. Empty while records are being read.
   [[nodiscard]] std::optional<Timestamp> find_max_timestamp() const {
     return load_count_ == 0 ? std::optional(max_timestamp_) : std::nullopt;
   }

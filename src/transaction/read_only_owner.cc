@@ -22,6 +22,7 @@ constexpr Duration kReplyTimeout = 3s;
 ReadOnlyOwner::ReadOnlyOwner(const NodeContext& node, HybridClock& clock, AppliedOutbox& outbox,
                              Replica& replica, Mirror& mirror, VolumeState& state)
     : owner_(node, clock, outbox, replica, mirror, state),
+      cells_(replica.get_cells()),
       can_serve_(replica.get_applied().index >= replica.get_consistent_index() &&
                  state.get_format2_attempts().get_prepares().empty()),
       collection_id_(node.runtime.generate_random()) {
@@ -32,6 +33,7 @@ ReadOnlyOwner::ReadOnlyOwner(const NodeContext& node, HybridClock& clock, Applie
     visit_commands(decode_entry_body(*entry.payload).command,
                    [&](CommandKind kind, std::string_view message) {
                      can_serve_ = can_serve_ && kind != CommandKind::kFormat2Prepare;
+                     if (kind == CommandKind::kStagedValue) values_.add_command(message);
                      if (kind == CommandKind::kCommit)
                        add_unapplied_commit(parse_stored<wire::Commit>(message));
                      if (kind == CommandKind::kLogExclusion)
@@ -60,8 +62,18 @@ void ReadOnlyOwner::add_collected_commit(wire::Commit commit) {
   owner_.records.end_adds(unapplied_commits_.back());
 }
 
-// An earlier write of the same key may be in a log's uncommitted entries. No read of that key is confirmed.
 void ReadOnlyOwner::finish_collection() {
+  values_.load_values(cells_, collected_commits_, [this] {
+    // No read of its keys is confirmed.
+    std::erase_if(collected_commits_,
+                  [this](const wire::Commit& commit) { return values_.lacks_value(commit); });
+    for (wire::Commit& commit : collected_commits_) values_.resolve_commit(commit);
+    replay_collection();
+  });
+}
+
+// An earlier write of the same key may be in a log's uncommitted entries. No read of that key is confirmed.
+void ReadOnlyOwner::replay_collection() {
   replay_.start(owner_.state.select_missing_commits(std::move(collected_commits_)), [this] {
     is_collected_ = true;
     for (auto& [call_id, read] : reads_) send_requests(call_id, read);

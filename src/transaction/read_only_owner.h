@@ -5,6 +5,7 @@
 
 #include "transaction/commit_replay.h"
 #include "transaction/read_server.h"
+#include "transaction/staging/staged_value.h"
 #include "transaction/write_list.h"
 #include "twinstore/wire/pending_writes.pb.h"
 
@@ -53,6 +54,7 @@ class ReadOnlyOwner {
   void add_unapplied_commit(wire::Commit commit);
   void add_collected_commit(wire::Commit commit);
   void finish_collection();
+  void replay_collection();
   void start_read(uint64_t call_id, PendingRead read);
   void confirm_volume();
   [[nodiscard]] bool has_record(VolumeId log, Timestamp timestamp) const;
@@ -65,6 +67,8 @@ class ReadOnlyOwner {
   std::deque<wire::Commit> unapplied_commits_;
   std::deque<WriteList> unapplied_writes_;
   OwnerContext owner_;
+  CellBuffer& cells_;
+  StagedValueLoader values_;
   ReadServer server_{owner_};
   CommitReplay replay_{owner_.records, std::bind_front(&ReadOnlyOwner::add_collected_commit, this)};
   // The commit log and the timestamp of each of `unapplied_commits_`.

@@ -1,5 +1,7 @@
 #include "transaction/record_operation.h"
 
+#include <xxhash.h>
+
 #include "common/check.h"
 #include "storage/encoding.h"
 #include "transaction/record_cell.h"
@@ -39,6 +41,16 @@ void append_operation(std::string& operations, const v1::Mutation& mutation) {
   } else {
     append_head(operations, RecordOperation::Kind::kDelete, mutation.key(), 0);
   }
+}
+
+void append_operation(std::string& operations, const RecordOperation& mutation) {
+  append_head(operations, mutation.kind, mutation.key, mutation.value.size());
+  if (mutation.kind == RecordOperation::Kind::kPut) append_sized_bytes(operations, mutation.value);
+  if (mutation.is_add()) append_integer(operations, mutation.delta);
+}
+
+uint64_t hash_operation(std::string_view operation) {
+  return XXH3_64bits(operation.data(), operation.size());
 }
 
 RecordOperationList decode_operations(std::string_view operations) {

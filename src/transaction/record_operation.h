@@ -11,6 +11,9 @@
 // passes then copies one block, instead of allocating and freeing several objects per record.
 namespace twinstore {
 
+// The first byte of a put's value that stands for a staged one. See staging/staged_value.h.
+inline constexpr char kValueReferenceKind = 'r';
+
 // Refers to the bytes that it was decoded from.
 struct RecordOperation {
   enum class Kind : uint8_t { kCondition = 1, kPut, kDelete, kAdd, kAddReturningValue };
@@ -25,11 +28,16 @@ struct RecordOperation {
   int64_t delta = 0;
 
   [[nodiscard]] bool is_add() const { return kind == Kind::kAdd || kind == Kind::kAddReturningValue; }
+  [[nodiscard]] bool has_value_reference() const { return value.starts_with(kValueReferenceKind); }
 };
 using RecordOperationList = absl::InlinedVector<RecordOperation, 4>;
 
 void append_operation(std::string& operations, const v1::Condition& condition);
 void append_operation(std::string& operations, const v1::Mutation& mutation);
+// For a decoded mutation.
+void append_operation(std::string& operations, const RecordOperation& mutation);
+// A set of encoded operations has the sum of their hashes, in any order and layout.
+uint64_t hash_operation(std::string_view operation);
 RecordOperationList decode_operations(std::string_view operations);
 
 }  // namespace twinstore

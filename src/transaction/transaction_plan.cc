@@ -1,7 +1,6 @@
 #include "transaction/transaction_plan.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <xxhash.h>
 
 #include "common/keys.h"
 #include "transaction/record_cell.h"
@@ -54,11 +53,11 @@ void locate_operation(const ClusterMap& map, const Operation& operation, const a
   visit(find_outcome_volume(map, *cell), located);
 }
 
-// Returns a hash of `operation`. A set of operations has the sum of their hashes, in any order and layout.
+// Returns a hash of `operation`.
 uint64_t add_operation(std::string& operations, const auto& operation) {
   const size_t offset = operations.size();
   append_operation(operations, operation);
-  return XXH3_64bits(&operations[offset], operations.size() - offset);
+  return hash_operation(std::string_view(operations).substr(offset));
 }
 
 void add_undo_fence(Timestamp undo_version, wire::Lock& part) {
@@ -128,7 +127,12 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
     return *part;
   };
   uint64_t hash = 0;
-  for (const v1::Mutation& mutation : request.mutations()) {
+  for (int index = 0; const v1::Mutation& mutation : request.mutations()) {
+    if (const auto staged = options.staged_puts.find(index++); staged != options.staged_puts.end()) {
+      *get_part(map.find_key_volume(mutation.key())).mutable_mutations() += staged->second.operation;
+      hash += staged->second.operation_hash;
+      continue;
+    }
     locate_operation(map, mutation, [&](VolumeId volume, const v1::Mutation& located) {
       hash += add_operation(*get_part(volume).mutable_mutations(), located);
     });

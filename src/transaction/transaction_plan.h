@@ -14,11 +14,21 @@ bool may_write_prefix(const RequestContext& caller, std::string_view prefix);
 std::vector<std::string> list_transaction_names(const RequestContext& caller,
                                                 const v1::CommitRequest& request);
 
+// Stands for a put whose value is staged.
+struct StagedPut {
+  // The encoded put of a reference.
+  std::string operation;
+  // Of the put with its value, so that a resend has the same.
+  uint64_t operation_hash = 0;
+};
+
 struct CommitOptions {
   // Without names, the request stores no outcome, and must be idempotent.
   std::vector<std::string> names;
   // As in wire::Lock.
   bool ignores_old_outcomes = false;
+  // By the index of the mutation.
+  std::map<int, StagedPut> staged_puts = {};
 };
 
 // Divides `request` among the volumes of its keys, and those that store its outcome. A key whose volume does

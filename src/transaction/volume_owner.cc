@@ -5,6 +5,7 @@ namespace twinstore {
 VolumeOwner::VolumeOwner(const NodeContext& node, HybridClock& clock, AppliedOutbox& outbox, Replica& replica,
                          Mirror& mirror, VolumeState& state, DeadLogDetector& dead_logs, Task retry_messages)
     : context_(node, clock, outbox, replica, mirror, state),
+      values_(context_, replica),
       retry_messages_(std::move(retry_messages)),
       excluder_(context_, participant_, dead_logs, retry_messages_) {
   context_.snapshots.set_close_condition(std::bind_front(&LogExcluder::try_secure_timestamp, &excluder_));
@@ -24,10 +25,13 @@ void VolumeOwner::replay_if_ready() {
   std::ranges::move(*unreleased_commits_, std::back_inserter(commits));
   unreleased_commits_.reset();
   for (const wire::Commit& commit : commits) writer_.report_if_applied(commit.log(), commit.timestamp());
-  replay_.start(context_.state.select_missing_commits(std::move(commits)), [this] {
-    is_open_ = true;
-    retry_messages_();
-  });
+  values_.inherit_values(context_.state.select_missing_commits(std::move(commits)),
+                         [this](std::vector<wire::Commit> missing) {
+                           replay_.start(std::move(missing), [this] {
+                             is_open_ = true;
+                             retry_messages_();
+                           });
+                         });
 }
 
 bool VolumeOwner::handle_message(NodeId sender, wire::PeerMessage& message) {
@@ -63,6 +67,8 @@ void VolumeOwner::dispatch_message(NodeId sender, wire::PeerMessage& message) {
       return read_server_.handle_read(sender, *message.mutable_read());
     case wire::PeerMessage::kSnapshotStep:
       return scan_server_.handle_step(sender, message.snapshot_step());
+    case wire::PeerMessage::kStageRequest:
+      return values_.handle_request(sender, message.stage_request());
     default:
       return;
   }
@@ -74,6 +80,7 @@ void VolumeOwner::tick() {
   excluder_.handle_commit();
   if (is_open_) excluder_.propose_change();
   read_server_.tick(now);
+  if (is_open_) values_.tick();
   if (context_.records.take_unresolved_sum_flag()) {
     // An abort is not logged, so only a closed timestamp tells the change feed that the sum is final.
     wire::SnapshotStep step;

@@ -36,7 +36,8 @@ class VolumeOwner {
   void replay_if_ready();
 
   OwnerContext context_;
-  CommitWriter writer_{context_};
+  StagedValueSet values_;
+  CommitWriter writer_{context_, values_};
   CommitReplay replay_{context_.records, std::bind_front(&CommitWriter::write_commit, &writer_)};
   Participant participant_{context_, writer_};
   ReadServer read_server_{context_};

@@ -6,6 +6,7 @@
 #include "common/stored_message.h"
 #include "transaction/command_codec.h"
 #include "transaction/record_cell.h"
+#include "transaction/staging/staged_value.h"
 #include "transaction/write_list.h"
 
 namespace twinstore {
@@ -14,8 +15,11 @@ void VolumeState::apply(std::string_view command, CellBuffer& cells) {
   // Reused, so that its buffers are allocated once per entry.
   wire::Commit parsed;
   visit_commands(command, [&](CommandKind kind, std::string_view message) {
-    if (kind == CommandKind::kAppliedRecords) return;
-    if (kind == CommandKind::kSnapshotStep) {
+    if (kind == CommandKind::kAppliedRecords || kind == CommandKind::kValueTable) return;
+    if (kind == CommandKind::kStagedValue) {
+      apply_staging_command(message, cells);
+      if (staging_observer_) staging_observer_(message);
+    } else if (kind == CommandKind::kSnapshotStep) {
       apply_snapshot_step(parse_stored<wire::SnapshotStep>(message), cells);
     } else if (kind == CommandKind::kLogExclusion) {
       log_exclusion_ = parse_stored<wire::LogExclusion>(message);

@@ -44,6 +44,10 @@ class VolumeState final : public StateMachine {
   void apply_commit(const wire::Commit& commit, CellBuffer& cells);
   void set_gap_handler(GapHandler* handler) { gap_handler_ = handler; }
   void set_observer(Observer* observer) { observer_ = observer; }
+  // It receives the message of each staging command that has been applied.
+  void set_staging_observer(std::function<void(std::string_view)> observer) {
+    staging_observer_ = std::move(observer);
+  }
 
   // Local to this copy, and not saved.
   [[nodiscard]] SnapshotSet& get_snapshots() { return snapshots_; }
@@ -72,6 +76,7 @@ class VolumeState final : public StateMachine {
   SnapshotSet snapshots_;
   uint64_t applied_step_count_ = 0;
   Observer* observer_ = nullptr;
+  std::function<void(std::string_view)> staging_observer_;
   GapHandler* gap_handler_ = nullptr;
 };
 

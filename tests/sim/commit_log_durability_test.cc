@@ -1,6 +1,7 @@
 // Where acknowledged records are kept while a site is away, and how commit logs are repaired.
 #include "cluster/restore_history.h"
 #include "tests/sim/commit_log_test.h"
+#include "tests/sim/decision_selector.h"
 #include "tests/sim/restore_requests.h"
 
 namespace twinstore::sim {
@@ -215,6 +216,59 @@ TEST_F(CommitLogDurability, L10TwoSiteRecordSurvivesTheLossOfTheOnlySiteThatAppl
   EXPECT_EQ(read_value().text(), "both");
   EXPECT_EQ(read_value("north/sum").integer(), 5);
   EXPECT_EQ(read_value("north/y").text(), "later");
+}
+
+class StagedValueSalvage : public CommitLogDurability {
+ protected:
+  [[nodiscard]] CommitLimits get_commit_limits() const override { return {}; }
+};
+
+TEST_F(StagedValueSalvage, V4TwoSiteRecordFindsItsStagedValueAtTheGap) {
+  const std::string photo(100'000, 'a');
+  const FaultId decisions = drop_messages(Message::kDecision);
+  ASSERT_EQ(wait_for_commit(start_commit(make_put("photo", kKey, photo), coordinator)).value().durability(),
+            v1::DURABILITY_TWO_SITES);
+  cut_power(get_cluster().list_nodes(kSouth));
+  get_network().remove_fault(decisions);
+  run_for(10s);
+  start_south_with_a_gap();
+  ASSERT_TRUE(commit_at(coordinator, make_insert("later", "north/y")));
+  destroy_north_and_accept_the_loss();
+  EXPECT_TRUE(read_value().text() == photo);
+  EXPECT_EQ(read_value("north/y").text(), "later");
+}
+
+TEST_F(StagedValueSalvage, V4LostPeriodCoversARecordWhoseStagedValueLiesInTheGap) {
+  cut_power(get_cluster().list_nodes(kSouth));
+  ASSERT_TRUE(put_text("gap"));
+  run_for(3s);
+  drop_selected_messages(make_decision_selector("photo"));
+  // The owner votes in one site, and the record waits for this lock until both sites have later entries.
+  const FaultId locks = hold_selected_messages([](const Message& message) {
+    return (message.lock().transaction_id() == "photo" && message.lock().volume() == 2) ||
+           message.lock_probe().volume() == 2;
+  });
+  v1::CommitRequest request = make_put("photo", "north/photo", std::string(100'000, 'a'));
+  add_put(request, "north/small", "small");
+  add_put(request, "south/small", "small");
+  const PendingCommit pending = start_commit(request, coordinator, 60s);
+  run_for(1s);
+  drop_selected_messages(
+      [](const Message& message) { return message.has_fetch() && !is_commit_log(message.fetch().volume()); });
+  restart(get_cluster().list_nodes(kSouth));
+  ASSERT_TRUE(wait_until([&] {
+    return get_write_durability(get_cluster().get_map(), get_volume().config()) == v1::DURABILITY_TWO_SITES;
+  }));
+  run_for(5s);
+  ASSERT_TRUE(commit_at(coordinator, make_insert("later", "north/y")));
+  run_for(1s);
+  get_network().remove_fault(locks);
+  const Timestamp version = wait_for_commit(pending).value().version();
+  destroy_north_and_accept_the_loss();
+  EXPECT_EQ(read_value("north/small").text(), "small");
+  EXPECT_EQ(read_value("north/photo").kind_case(), v1::Value::KIND_NOT_SET);
+  ASSERT_TRUE(wait_until([&] { return get_volume().has_lost_period(); }));
+  EXPECT_GT(get_volume().lost_period().end_micros(), version);
 }
 
 class RestoreBeforeAcceptedLoss : public CommitLogDurability {

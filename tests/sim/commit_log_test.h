@@ -13,10 +13,12 @@ class CommitLogTest : public ScenarioTest {
     // A scrub would log timestamps of its own.
     start_cluster({.copies_per_site = 1,
                    .control = {.admission = get_admission_law()},
+                   .commit_limits = get_commit_limits(),
                    .scrub_interval = 24h,
                    .network = {.link_bytes_per_second = 1'250'000'000}});
   }
 
+  [[nodiscard]] virtual CommitLimits get_commit_limits() const { return kLimitsWithoutStaging; }
   [[nodiscard]] virtual AdmissionLaw get_admission_law() const { return AdmissionLaw::kWindow; }
 
   // A node of `site` that holds no copy of `volume`, so that faults affect its messages to the owner.

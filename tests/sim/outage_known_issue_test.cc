@@ -15,6 +15,7 @@ using OutageKnownIssueTest = ScenarioTest;
 TEST_F(OutageKnownIssueTest, LogWithRetainedRecordsIsExpectedToRefuseBatchCommits) {
   start_cluster({.copies_per_site = 1,
                  .keyspaces = {{"north", kNorth, 8}},
+                 .commit_limits = kLimitsWithoutStaging,
                  .scrub_interval = 24h,
                  .network = {.link_bytes_per_second = 1'250'000'000}});
   const auto put_at_node = [&](NodeId node, const std::string& key, size_t value_bytes, WorkClass priority) {
@@ -53,7 +54,10 @@ TEST_F(OutageKnownIssueTest, LogWithRetainedRecordsIsExpectedToRefuseBatchCommit
 
 // U4: the link is idle between the puts, so the site passes its trial, and the next put is too much again.
 TEST_F(OutageKnownIssueTest, LinkFarBelowTheWriteRateIsExpectedToEvictASiteRepeatedly) {
-  start_cluster({.copies_per_site = 1, .scrub_interval = 24h, .network = {.link_bytes_per_second = 375'000}});
+  start_cluster({.copies_per_site = 1,
+                 .commit_limits = kLimitsWithoutStaging,
+                 .scrub_interval = 24h,
+                 .network = {.link_bytes_per_second = 375'000}});
   Client& client = get_cluster().add_client(kNorth, get_cluster().list_nodes(kNorth));
   const auto is_in_both_sites = [&] {
     return std::ranges::all_of(std::array{kNorth, kSouth}, [&](SiteId site) {
@@ -76,6 +80,7 @@ TEST_F(OutageKnownIssueTest, FailoverAfterALargeCommitIsExpectedToTransferItAgai
   constexpr size_t kValueBytes = 8'000'000;
   constexpr int64_t kLinkBytesPerSecond = 2'500'000;
   start_cluster({.copies_per_site = 1,
+                 .commit_limits = kLimitsWithoutStaging,
                  .scrub_interval = 24h,
                  .network = {.link_bytes_per_second = kLinkBytesPerSecond, .link_buffer = 20ms}});
   const NodeId owner = get_owner();

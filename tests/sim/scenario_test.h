@@ -12,6 +12,9 @@ namespace twinstore::sim {
 using Message = wire::PeerMessage;
 using PendingCommit = std::shared_ptr<std::optional<Result<v1::CommitResponse>>>;
 
+// For tests that need large records in commit logs: one put then stands for many below the staging threshold.
+inline constexpr CommitLimits kLimitsWithoutStaging{.min_staged_bytes = SIZE_MAX};
+
 // Nodes 1 to 3 are in the north and 4 to 6 in the south, each with one disk of the same number in a group
 // of its own. Volumes 1 to 3 hold the keyspaces north, south and state. Every test ends by healing the
 // cluster and running all checks. Set TWINSTORE_SIM_TRACE=1 to print the trace.

@@ -206,7 +206,10 @@ using SlowLinkTest = ScenarioTest;
 
 // Each put takes the link for 22 s, and the link is idle between the puts once the site is suspended.
 TEST_F(SlowLinkTest, BurstsAboveTheLinkRateEvictASiteOnce) {
-  start_cluster({.copies_per_site = 1, .scrub_interval = 24h, .network = {.link_bytes_per_second = 375'000}});
+  start_cluster({.copies_per_site = 1,
+                 .commit_limits = kLimitsWithoutStaging,
+                 .scrub_interval = 24h,
+                 .network = {.link_bytes_per_second = 375'000}});
   Client& client = get_cluster().add_client(kNorth, get_cluster().list_nodes(kNorth));
   for (int index = 0; index < 8; ++index) {
     const std::string key = fmt::format("north/{}", index);

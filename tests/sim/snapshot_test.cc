@@ -109,7 +109,7 @@ TEST_F(SnapshotInstallTest, RepairOfVolumesAndCommitLogsDoesNotEvictAcrossASlowL
 
 // The link's queue is unbounded, so an unpaced reply would hold up the heartbeats behind it.
 TEST_F(SnapshotInstallTest, RepairOfLargeCommitLogsDoesNotEvictAcrossASlowLink) {
-  start_cluster({.network = {.link_bytes_per_second = 1'000'000}});
+  start_cluster({.commit_limits = kLimitsWithoutStaging, .network = {.link_bytes_per_second = 1'000'000}});
   cut_power({4, 5, 6});
   run_for(2s);
   // The commit logs keep these records, because volume 1 cannot store them.
