@@ -145,15 +145,16 @@ def measure_system(system: str, seed: int, arguments: argparse.Namespace) -> Fig
     """Start `system` with empty storage, preload it, measure it and remove it."""
     cores = sorted(os.sched_getaffinity(0))
     generator_count = min(arguments.generator_cores or max(1, len(cores) // 4), len(cores))
-    link_count = max(1, len(cores) // 8)
-    # The scheduler does not move a server thread off a core that interrupts keep busy, so the link gets that core.
-    if (interrupt_core := find_disk_interrupt_core()) in cores[generator_count:]:
-        cores.insert(generator_count, cores.pop(cores.index(interrupt_core)))
+    shared_count = generator_count + max(1, len(cores) // 8)
+    # The generator and the link share their cores, because either can need more than half. The scheduler does not move
+    # a server thread off a core that interrupts keep busy, so that core is among them.
+    if (interrupt_core := find_disk_interrupt_core()) in cores:
+        cores.insert(0, cores.pop(cores.index(interrupt_core)))
     environment = Environment(
         binary_directory=arguments.bin.resolve(),
         postgresql_directory=arguments.postgresql_bin.resolve(),
-        server_cores=cores[generator_count + link_count :] or cores,
-        link_cores=cores[generator_count : generator_count + link_count] or cores,
+        server_cores=cores[shared_count:] or cores,
+        link_cores=cores[:shared_count],
         link_rtt_ms=arguments.link_rtt_ms,
         copy_count=arguments.copies,
         lab_arguments=shlex.split(arguments.lab_arguments),
@@ -178,7 +179,7 @@ def measure_system(system: str, seed: int, arguments: argparse.Namespace) -> Fig
         command += ["--conditions"] if arguments.conditions else []
         command += [f"--keyspace={arguments.keyspace}"]
         command += ["--no-outcome-key"] if arguments.no_outcome_key else []
-        pinned_command = pin_command(cores[:generator_count], command)
+        pinned_command = pin_command(environment.link_cores, command)
         generator = LoadGenerator(stack, pinned_command, deployment, arguments.lookups_per_transaction)
         deployment.finish_preload()
         os.sync()
@@ -237,7 +238,9 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--postgresql-bin", type=Path, default=Path("/opt/postgresql/bin"), help="PostgreSQL's programs")
     add_option("--postgresql-connections", type=int, help="the pool size; 192 if unset, or 16 with contended keys")
     add_option("--postgresql-setting", action="append", default=[], help="such as 'shared_buffers = 1GB'")
-    add_option("--generator-cores", type=int, help="a quarter if unset; the link gets an eighth, the servers the rest")
+    add_option(
+        "--generator-cores", type=int, help="a quarter if unset; it shares them and another eighth with the link"
+    )
     arguments = parser.parse_args()
 
     prefixes = ["max", "fixed"] if arguments.measure == "both" else [arguments.measure]

@@ -1,8 +1,13 @@
 #include "lab/drills/drills.h"
 #include "lab/drills/site_steps.h"
+#include "net/process_host.h"
 
 namespace twinstore {
 namespace {
+
+// A counter opens a second connection to a node while its first is busy, as in a failover.
+constexpr size_t kDescriptorsPerConnection = 2;
+constexpr size_t kSpareDescriptorCount = 1000;
 
 struct LatencyBound {
   TrafficClass traffic_class;
@@ -31,7 +36,14 @@ void report_latency(Drill& drill, const WorkloadResults& results, const LatencyB
       fmt::format("{:.1f} ms, and {:.1f} ms in phase {}", total_ms, worst_ms, worst_phase));
 }
 
-Drill::Scenario make_scenario(bool wipes_disks) {
+Drill::Scenario prepare_scenario(bool wipes_disks, const DrillOptions& options) {
+  // Without free descriptors, the drill could not even stop its cluster.
+  const size_t descriptor_count =
+      kDescriptorsPerConnection * options.workload.connection_count + kSpareDescriptorCount;
+  if (const size_t limit = raise_open_file_limit(); limit < descriptor_count) {
+    throw DrillError(fmt::format("--connections {} needs {} open files, but the hard limit is {}",
+                                 options.workload.connection_count, descriptor_count, limit));
+  }
   return [wipes_disks](Drill& drill) {
     fail_north(drill, "kill");
     if (wipes_disks) drill.inject("wipe", "site:north");
@@ -64,7 +76,8 @@ DrillDefinition define_small_sites_drill() {
   defaults.phase_duration = 20s;
   return {.name = "small-sites",
           .description = "Carry the whole registry on 4 nodes a site, through the loss and return of North",
-          .scenarios = {{"old-disks", make_scenario(false)}, {"empty-disks", make_scenario(true)}},
+          .scenarios = {{.name = "old-disks", .prepare = std::bind_front(prepare_scenario, false)},
+                        {.name = "empty-disks", .prepare = std::bind_front(prepare_scenario, true)}},
           .defaults = defaults};
 }
 
