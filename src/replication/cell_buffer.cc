@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace twinstore {
+namespace {
+
+constexpr int kMaxActiveReadCount = 16;
+
+}  // namespace
 
 void CellBuffer::put(std::string key, CellValue value) {
   buffered_bytes_ += key.size() + (value ? value->size() : 0);
@@ -34,29 +39,41 @@ bool CellBuffer::try_read_head(std::string_view key, std::optional<CellHead>& he
   return true;
 }
 
+// The disk serves the active reads of all its volumes in turn, so a volume with few does not wait for the
+// queue of another.
+bool CellBuffer::is_disk_busy(Duration remaining_time) const {
+  return backlog_->is_too_long(remaining_time,
+                               1 + (static_cast<double>(waiting_counter_count_) / kMaxActiveReadCount));
+}
+
 void CellBuffer::enqueue_read(WorkClass work_class, WaitingRead read) {
   // Bounds the queue of a class while none of its reads starts.
   auto oldest = waiting_reads_.lower_bound(work_class);
-  while (oldest != waiting_reads_.end() && oldest->second.cancellation.is_cancelled())
-    oldest = waiting_reads_.erase(oldest);
+  for (; oldest != waiting_reads_.end() && oldest->second.cancellation.is_cancelled();
+       oldest = waiting_reads_.erase(oldest))
+    waiting_counter_count_ -= oldest->first == WorkClass::kCounter ? 1 : 0;
   waiting_reads_.emplace(work_class, std::move(read));
+  waiting_counter_count_ += work_class == WorkClass::kCounter ? 1 : 0;
   start_reads();
 }
 
 void CellBuffer::start_reads() {
-  constexpr int kMaxActiveReadCount = 16;
-  const auto bind_completion = [this](auto& done) {
-    return lifetime_.bind([this, done = std::move(done)](auto result) {
-      --active_read_count_;
-      start_reads();
-      done(std::move(result));
-    });
-  };
   while (active_read_count_ < kMaxActiveReadCount && !waiting_reads_.empty()) {
     auto item = waiting_reads_.extract(waiting_reads_.begin());
     WaitingRead& read = item.mapped();
+    const bool is_counter = item.key() == WorkClass::kCounter;
+    waiting_counter_count_ -= is_counter ? 1 : 0;
     if (read.cancellation.is_cancelled()) continue;
     ++active_read_count_;
+    const auto bind_completion = [&](auto& done) {
+      auto entry = is_counter ? std::make_shared<ReadBacklog::Entry>(*backlog_, runtime_) : nullptr;
+      return lifetime_.bind([this, entry = std::move(entry), done = std::move(done)](auto result) mutable {
+        if (entry) std::exchange(entry, nullptr)->record_completion();
+        --active_read_count_;
+        start_reads();
+        done(std::move(result));
+      });
+    };
     if (auto* done = std::get_if<ValueCallback>(&read.done)) {
       store_.read(space_, std::move(read.key), item.key(), bind_completion(*done));
     } else {

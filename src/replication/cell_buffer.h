@@ -3,6 +3,7 @@
 #include <deque>
 #include <variant>
 
+#include "replication/read_backlog.h"
 #include "storage/disk_store.h"
 
 namespace twinstore {
@@ -11,7 +12,10 @@ namespace twinstore {
 // coalesces writes to hot keys and hands the store few, large batches.
 class CellBuffer {
  public:
-  CellBuffer(DiskStore& store, CellSpace space) : store_(store), space_(space) {}
+  // `backlog` is that of the store's disk.
+  CellBuffer(const Runtime& runtime, DiskStore& store, CellSpace space,
+             std::shared_ptr<ReadBacklog> backlog = std::make_shared<ReadBacklog>())
+      : runtime_(runtime), store_(store), space_(space), backlog_(std::move(backlog)) {}
 
   void put(std::string key, CellValue value);
 
@@ -40,8 +44,11 @@ class CellBuffer {
     }
   }
 
-  // Returns false if the answer needs I/O.
+  // Whether a counter's read that needs I/O should be refused. See ReadBacklog.
+  [[nodiscard]] bool is_disk_busy(Duration remaining_time) const;
+  // These return false if the answer needs I/O.
   bool try_read(std::string_view key, CellValue& value);
+  bool try_read_head(std::string_view key, std::optional<CellHead>& head);
   // Null unless the key has a write that the store does not show yet.
   [[nodiscard]] const CellValue* find_recent_write(std::string_view key) const;
 
@@ -74,13 +81,13 @@ class CellBuffer {
     CancellationToken cancellation;
   };
 
-  bool try_read_head(std::string_view key, std::optional<CellHead>& head);
-
   void enqueue_read(WorkClass work_class, WaitingRead read);
   void start_reads();
 
+  const Runtime& runtime_;
   DiskStore& store_;
   CellSpace space_;
+  const std::shared_ptr<ReadBacklog> backlog_;
   CellMap buffered_;
   size_t buffered_bytes_ = 0;
   bool is_exact_ = true;
@@ -89,6 +96,7 @@ class CellBuffer {
   std::deque<std::shared_ptr<const CellMap>> writing_;
   // Few reads go to the store at a time, which bounds the memory of their values.
   std::multimap<WorkClass, WaitingRead> waiting_reads_;
+  int waiting_counter_count_ = 0;
   int active_read_count_ = 0;
   Lifetime lifetime_;
 };

@@ -15,11 +15,13 @@ constexpr size_t kIgnoredSampleCount = 2;
 
 }  // namespace
 
-ReadBacklog::Entry::Entry(ReadBacklog& backlog, Time now) : backlog_(backlog.shared_from_this()) {
-  if (backlog.read_count_++ == 0) backlog.progress_time_ = now;
+ReadBacklog::Entry::Entry(ReadBacklog& backlog, const Runtime& runtime)
+    : backlog_(backlog.shared_from_this()), runtime_(runtime) {
+  if (backlog.read_count_++ == 0) backlog.progress_time_ = runtime.now();
 }
 
-void ReadBacklog::Entry::record_completion(Time now) {
+void ReadBacklog::Entry::record_completion() {
+  const Time now = runtime_.now();
   ReadBacklog& backlog = *backlog_;
   backlog.intervals_[backlog.completion_count_++ % kSampleCount] =
       now - std::exchange(backlog.progress_time_, now);
@@ -35,8 +37,9 @@ Error ReadBacklog::make_refusal(VolumeId volume) {
           fmt::format("the disk of volume {} has too many waiting reads", volume), kMaxDelay / 1ms / 2};
 }
 
-bool ReadBacklog::is_too_long(Duration remaining_time) const {
-  return read_count_ * time_per_read_ > std::clamp(remaining_time / kRemainingTimePerDelay, 0ns, kMaxDelay);
+bool ReadBacklog::is_too_long(Duration remaining_time, double round_count) const {
+  return read_count_ * time_per_read_ * round_count >
+         std::clamp(remaining_time / kRemainingTimePerDelay, 0ns, kMaxDelay);
 }
 
 }  // namespace twinstore

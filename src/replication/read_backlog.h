@@ -13,25 +13,27 @@ namespace twinstore {
 // with make_shared.
 class ReadBacklog : public std::enable_shared_from_this<ReadBacklog> {
  public:
-  // One read, which is in the backlog until the entry is finished or destroyed.
+  // One read that the store has been given. It is in the backlog until the entry is destroyed.
   class Entry {
    public:
-    Entry(ReadBacklog& backlog, Time now);
+    Entry(ReadBacklog& backlog, const Runtime& runtime);
     Entry(const Entry&) = delete;
     Entry& operator=(const Entry&) = delete;
     ~Entry() { --backlog_->read_count_; }
 
     // Call when the disk has served the read, and then destroy the entry.
-    void record_completion(Time now);
+    void record_completion();
 
    private:
     const std::shared_ptr<ReadBacklog> backlog_;
+    const Runtime& runtime_;
   };
 
   static Error make_refusal(VolumeId volume);
 
-  // Whether a further read would wait too long for a request that has `remaining_time`.
-  [[nodiscard]] bool is_too_long(Duration remaining_time) const;
+  // Whether a further read would wait too long for a request that has `remaining_time`, if the disk
+  // must serve its backlog `round_count` times before it.
+  [[nodiscard]] bool is_too_long(Duration remaining_time, double round_count) const;
 
  private:
   static constexpr size_t kSampleCount = 32;

@@ -32,7 +32,7 @@ Replica::Replica(Runtime& runtime, LocalDisk disk, const StoredVolume& stored, S
       volume_(stored.id),
       state_machine_(state_machine),
       header_(parse_stored<wire::ReplicaHeader>(stored.header)),
-      cells_(disk.store, {stored.id, header_.generation()}),
+      cells_(runtime, disk.store, {stored.id, header_.generation()}, disk.read_backlog),
       lineage_(parse_stored<wire::Lineage>(stored.metadata)),
       applied_{header_.checkpoint().epoch(), header_.checkpoint().index()},
       checkpoint_index_(applied_.index),

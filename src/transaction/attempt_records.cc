@@ -29,8 +29,22 @@ void AttemptRecords::add_locks(LockRequest& request) {
   for (const std::string& key : outcome_keys_) request.add_lock(key, LockMode::kExclusive);
 }
 
+bool AttemptRecords::needs_busy_disk() const {
+  const auto needs_disk = [this](const RecordOperation& operation) {
+    return view_.needs_disk_for_head(operation.key);
+  };
+  return view_.is_disk_busy(lock_.lock_timeout_ms() * 1ms) &&
+         (std::ranges::any_of(adds_, needs_disk) ||
+          std::ranges::any_of(decode_operations(lock_.conditions()), needs_disk));
+}
+
 // Work that holds locks may block a counter, so its reads have a counter's priority.
 void AttemptRecords::check(Task done) {
+  if (needs_busy_disk()) {
+    TWINSTORE_PROBE("attempt.refuse_for_disk_backlog");
+    get_refusal().set_is_overloaded(true);
+    return done();
+  }
   on_checked_ = std::move(done);
   pending_load_count_ = 1;
   has_begun_adds_ = true;

@@ -30,6 +30,7 @@ class AttemptRecords {
   [[nodiscard]] const std::string& get_error() const { return error_; }
 
  private:
+  [[nodiscard]] bool needs_busy_disk() const;
   void check_condition(const RecordOperation& condition, const RecordHead& head);
   void check_name(const v1::Record& cell);
   void finish_load();

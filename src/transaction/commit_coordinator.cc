@@ -20,7 +20,7 @@ Error make_busy_error(std::string message) {
 }
 
 Error make_backlog_error(VolumeId volume) {
-  return make_busy_error(fmt::format("volume {} has too many writes in progress", volume));
+  return make_busy_error(fmt::format("volume {} has too many writes or disk reads in progress", volume));
 }
 
 Error make_locked_error(VolumeId volume) {

@@ -25,7 +25,6 @@ struct OwnerContext {
         mirror(mirror),
         state(state),
         records(replica.get_cells()),
-        read_backlog(*replica.get_disk().read_backlog),
         snapshots(node.runtime, clock, locks, records),
         log(node.runtime, mirror),
         durability(mirror, state.get_max_timestamp()) {
@@ -50,7 +49,6 @@ struct OwnerContext {
   VolumeState& state;
   LockTable locks;
   RecordView records;
-  ReadBacklog& read_backlog;
   OwnerSnapshotSet snapshots;
   CommandLog log;
   DurabilityTracker durability;

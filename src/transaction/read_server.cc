@@ -116,19 +116,14 @@ void ReadServer::read_key(KeyRead& key) {
 void ReadServer::read_record(KeyRead& key, WorkClass work_class) {
   PendingRead& read = key.read;
   const std::string& name = read.request.keys(key.index);
-  const bool is_counter = work_class == WorkClass::kCounter;
-  if (is_counter && owner_.read_backlog.is_too_long(read.expiry - owner_.node.runtime.now()) &&
+  if (work_class == WorkClass::kCounter &&
+      owner_.records.is_disk_busy(read.expiry - owner_.node.runtime.get_task_time()) &&
       owner_.records.needs_disk_read(name)) {
     TWINSTORE_PROBE("read.refuse_for_disk_backlog");
     read.is_disk_busy = true;
     return finish_key(key);
   }
-  const CancellationToken cancellation = read.lifetime.make_token();
-  const int call_count = key.callback_count;
   owner_.records.read(name, work_class, read.lifetime.bind([this, &key, &read](v1::Record record) {
-    ++key.callback_count;
-    if (key.backlog_entry) key.backlog_entry->record_completion(owner_.node.runtime.now());
-    key.backlog_entry.reset();
     // Without the lock, an integer may lack an add below its version (C8). It is cached now.
     if (record.value().has_integer() && !key.keeps_lock) {
       key.is_reread = true;
@@ -139,10 +134,7 @@ void ReadServer::read_record(KeyRead& key, WorkClass work_class) {
     if (!read.is_refused) *read.message.mutable_read_reply()->mutable_records(key.index) = std::move(record);
     finish_key(key);
   }),
-                      cancellation);
-  // An inline callback may have erased `read`.
-  if (is_counter && !cancellation.is_cancelled() && key.callback_count == call_count)
-    key.backlog_entry.emplace(owner_.read_backlog, owner_.node.runtime.now());
+                      read.lifetime.make_token());
 }
 
 void ReadServer::finish_key(KeyRead& key) {

@@ -36,9 +36,6 @@ class ReadServer {
     bool is_reread = false;
     // Set while it waits for its lock below the priority of counters.
     std::optional<Time> promotion_time;
-    // Set while a counter's read waits for the disk.
-    std::optional<ReadBacklog::Entry> backlog_entry;
-    int callback_count = 0;
   };
 
   struct PendingRead {

@@ -32,9 +32,18 @@ class RecordView {
     }
   }
 
+  // See CellBuffer::is_disk_busy().
+  [[nodiscard]] bool is_disk_busy(Duration remaining_time) const {
+    return cells_.is_disk_busy(remaining_time);
+  }
+  // Whether read() needs I/O, and whether read_head() does.
   [[nodiscard]] bool needs_disk_read(std::string_view key) const {
     CellValue cell;
     return !unapplied_.contains(key) && !cells_.try_read(key, cell);
+  }
+  [[nodiscard]] bool needs_disk_for_head(std::string_view key) const {
+    std::optional<CellHead> head;
+    return !unapplied_.contains(key) && !cells_.try_read_head(key, head);
   }
 
   // The size of the value that read() would copy inline from a write that the store does not show yet, or 0.

@@ -29,16 +29,30 @@ class ReadBacklogTest : public ScenarioTest {
     });
   }
 
-  void offer_load(int percent) {
-    const Duration interval = kServiceTime * 100 / percent;
+  // Each reads two conditions' records and its outcome, and writes one of 100 records.
+  void start_commit() {
+    const std::string id = std::to_string(++commit_count);
+    v1::CommitRequest request = make_put(id, fmt::format("north/{}", commit_count % 100), "text");
+    for (const char* suffix : {"/first", "/second"})
+      request.add_conditions()->set_key("north/" + id + suffix);
+    client->commit(request, {WorkClass::kCounter, 2s}, [this](const auto& result) {
+      succeeded_count += is_committed(result) ? 1 : 0;
+      if (!result && result.error().code != ErrorCode::kResourceExhausted)
+        other_errors.push_back(result.error().message);
+    });
+  }
+
+  void offer_load(int percent, bool is_commit = false) {
+    const Duration interval = kServiceTime * (is_commit ? 300 : 100) / percent;
     for (Duration time{}; time < kDuration; time += interval) {
-      start_read();
+      is_commit ? start_commit() : start_read();
       run_for(interval);
     }
     run_for(3s);
   }
 
   RecordingClient* client = nullptr;
+  int commit_count = 0;
   int succeeded_count = 0;
   std::vector<std::string> other_errors;
 };
@@ -53,6 +67,12 @@ TEST_F(ReadBacklogTest, OverloadGetsBusyRepliesAndTheDiskStaysInUse) {
   offer_load(170);
   EXPECT_THAT(other_errors, testing::IsEmpty());
   EXPECT_GE(succeeded_count, kDuration / kServiceTime * 95 / 100);
+}
+
+TEST_F(ReadBacklogTest, OverloadByConditionsGetsBusyReplies) {
+  offer_load(300, true);
+  EXPECT_THAT(other_errors, testing::IsEmpty());
+  EXPECT_GE(succeeded_count, kDuration / kServiceTime / 3 * 90 / 100);
 }
 
 TEST_F(ReadBacklogTest, BurstGetsBusyReplies) {

@@ -10,7 +10,7 @@ using LostPeriodTest = StoreFixture;
 // before the gap, and ends it at get_max_earlier_version() of a state after it.
 TEST_F(LostPeriodTest, EntryWithoutOffsetsBoundsNoLostPeriod) {
   reopen_disk();
-  CellBuffer cells(get_store(), {.volume = 1});
+  CellBuffer cells(loop_, get_store(), {.volume = 1});
   VolumeState state;
   const auto apply_commit = [&](Timestamp timestamp, uint64_t later_commit_offset) {
     wire::Commit commit;

@@ -16,7 +16,7 @@ class ReadCancellationTest : public StoreFixture {
 };
 
 TEST_F(ReadCancellationTest, CancelledPointReadsDoNotDelayLaterOnes) {
-  CellBuffer cells(get_store(), {1, 0});
+  CellBuffer cells(loop_, get_store(), {1, 0});
   Lifetime request;
   int executed_count = 0;
   const auto count_read = [&](const auto&) { ++executed_count; };
@@ -34,7 +34,7 @@ TEST_F(ReadCancellationTest, CancelledPointReadsDoNotDelayLaterOnes) {
 }
 
 TEST_F(ReadCancellationTest, CancelledPointReadsDoNotAccumulateBehindHungDisk) {
-  CellBuffer cells(get_store(), {1, 0});
+  CellBuffer cells(loop_, get_store(), {1, 0});
   const auto callback_state = std::make_shared<int>();
   set_faults({.is_hung = true});
   for (int index = 0; index < 1000; ++index) {
@@ -46,7 +46,7 @@ TEST_F(ReadCancellationTest, CancelledPointReadsDoNotAccumulateBehindHungDisk) {
 }
 
 TEST_F(ReadCancellationTest, QueuedScanOfDestroyedSnapshotReadsNothing) {
-  const CellBuffer cells(get_store(), {1, 0});
+  const CellBuffer cells(loop_, get_store(), {1, 0});
   auto snapshot = std::make_unique<RecordSnapshot>(cells, "a", "z");
   write_cells(2, {{"key", generate_bytes(2, 1 << 20)}});
   // A read of volume 1's value would now fail the disk.
