@@ -8,6 +8,7 @@ Two of four disks own a volume each. At 100%, each of those gets 52 cold record 
 import argparse
 import json
 import random
+import re
 import subprocess
 import sys
 import tempfile
@@ -27,6 +28,7 @@ READ_COUNT = 3
 WRITE_COUNT = 6
 VALUE_BYTES = 300
 BULK_BATCH_SIZE = 2000
+DISK_FIELDS = ("name", "state", "replicaCount", "commitLogReplicaCount", "syncLatencyUs")
 
 
 def make_key(index: int) -> str:
@@ -85,32 +87,51 @@ def run_step(client: Client, key_count: int, percent: int, duration_s: float) ->
     }
 
 
+def run_lab(programs: Path, directory: Path, command: str) -> None:
+    subprocess.run([programs / "twinstore-lab", *command.split(), "--dir", directory], check=True, stdout=sys.stderr)
+
+
+def add_commit_log_disks(programs: Path, directory: Path) -> None:
+    """Make each node's second disk a commit log disk, which is modelled as an SSD."""
+    run_lab(programs, directory, "down")
+    for path in directory.glob("*-0[0-9]/topology.toml"):
+        path.write_text(re.sub(r'("[^"]*/d02")', r'{directory = \1, holds = "commit-logs"}', path.read_text()))
+    run_lab(programs, directory, "up")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--bin", type=Path, default=ROOT / "build/release/bin")
-    parser.add_argument("--key-count", type=int, default=1_000_000)
-    parser.add_argument("--cache-mib", type=int, default=3, help="the default is 16 MiB for each GB on a node")
-    parser.add_argument("--percents", type=int, nargs="+", default=[100, 100, 170, 100])
+    parser.add_argument("--key-count", type=int, default=1_500_000)
+    parser.add_argument("--cache-mib", type=int, default=4, help="by default 16 for each GB on a node")
+    parser.add_argument("--percents", type=int, nargs="+", default=[100, 100, 170, 300, 100])
     parser.add_argument("--step-s", type=float, default=20)
+    parser.add_argument("--commit-log-disks", action="store_true", help="give each node an SSD for its commit logs")
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
-        lab = [arguments.bin / "twinstore-lab"]
-        lab_directory = Path(directory) / "lab"
-        options = (
-            "--disk-mode modelled-hdd --nodes-per-site 2 --disks-per-node 1 --disk-groups 2 --copies-per-site 1 "
-            f"--volumes 2 --bypass-link --cache-mib {arguments.cache_mib} --write-buffer-mib 21 --log-retention-mib 32"
-        )
+    disk_count = 2 if arguments.commit_log_disks else 1
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as temporary_directory:
+        directory = Path(temporary_directory) / "lab"
         try:
-            subprocess.run([*lab, "up", "--dir", lab_directory, *options.split()], check=True, stdout=sys.stderr)
-            config = ClientConfig.read_file(lab_directory / "client.json")
+            run_lab(
+                arguments.bin,
+                directory,
+                f"up --disk-mode modelled-hdd --nodes-per-site 2 --disks-per-node {disk_count} --disk-groups 2 "
+                "--copies-per-site 1 --volumes 2 --bypass-link "
+                f"--cache-mib {arguments.cache_mib} --write-buffer-mib 21 --log-retention-mib 32",
+            )
+            if arguments.commit_log_disks:
+                add_commit_log_disks(arguments.bin, directory)
+            config = ClientConfig.read_file(directory / "client.json")
             start_time = time.monotonic()
             load_records(config, arguments.key_count)
             print(json.dumps({"bulk_load_s": round(time.monotonic() - start_time)}), flush=True)
             with Client(config) as client:
                 for percent in arguments.percents:
                     print(json.dumps(run_step(client, arguments.key_count, percent, arguments.step_s)), flush=True)
+                for disk in client.call_admin("GetStatus")["disks"]:
+                    print({name: disk.get(name) for name in DISK_FIELDS}, file=sys.stderr)
         finally:
-            subprocess.run([*lab, "down", "--destroy", "--dir", lab_directory], check=False, stdout=sys.stderr)
+            run_lab(arguments.bin, directory, "down --destroy")
 
 
 if __name__ == "__main__":

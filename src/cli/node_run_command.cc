@@ -39,7 +39,11 @@ StorageOptions make_storage_options(const ProcessConfig& config, const NodeSpec&
                          .capacity_bytes = storage.capacity_bytes,
                          .log_retention_bytes = storage.log_retention_bytes,
                          .scrub_interval = config.topology.settings.values.scrub_interval};
-  for (const DiskSpec& disk : node.disks) options.directories[disk.id] = config.directory / disk.directory;
+  for (const DiskSpec& disk : node.disks) {
+    options.directories[disk.id] = config.directory / disk.directory;
+    if (disk.is_commit_log_disk && mode == DiskMode::kModelledHdd)
+      options.disk_modes[disk.id] = DiskMode::kModelledSsd;
+  }
   return options;
 }
 

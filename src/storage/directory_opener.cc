@@ -18,7 +18,8 @@ class DirectoryOpenerImpl final : public DirectoryOpener {
         channel_(std::make_shared<LoopChannel>(runtime)),
         block_cache_(create_block_cache(options_.block_cache_bytes)) {
     for (const auto& [id, directory] : options_.directories) {
-      slots_.emplace(id, Slot{std::make_shared<Disk>(std::filesystem::absolute(directory), options_.mode,
+      const DiskMode mode = options_.disk_modes.contains(id) ? options_.disk_modes.at(id) : options_.mode;
+      slots_.emplace(id, Slot{std::make_shared<Disk>(std::filesystem::absolute(directory), mode,
                                                      options_.enable_fault_injection),
                               WorkQueue(pool_, 1)});
     }

@@ -15,6 +15,8 @@ struct StorageOptions {
   // A missing directory is created.
   std::map<DiskId, std::filesystem::path> directories;
   DiskMode mode = DiskMode::kReal;
+  // The disks that have another mode.
+  std::map<DiskId, DiskMode> disk_modes;
   // Permits set_fault_plan() and discard_unsynced_writes(). Off by default: it is for tests, and lets
   // whoever can signal the process fail its disks (journal/decisions/storage-log.md).
   bool enable_fault_injection = false;
