@@ -48,6 +48,11 @@ CellValue BlockingStore::read_cell(CellSpace space, const std::string& key) {
   return wait_for_value<CellValue>([&](auto done) { store_->read(space, key, WorkClass::kCounter, done); });
 }
 
+std::shared_ptr<const StoreSnapshot> BlockingStore::create_snapshot(CellSpace space) {
+  return wait_for_value<std::shared_ptr<const StoreSnapshot>>(
+      [&](auto done) { store_->create_snapshot(space, done); });
+}
+
 CellPage BlockingStore::scan_page(const CellScan& scan, WorkClass work_class) {
   return wait_for_value<CellPage>([&](auto done) { store_->scan(scan, work_class, done); });
 }

@@ -20,6 +20,7 @@ class BlockingStore {
   void flush_writes();
   // As an owner reads: from memory if possible, and otherwise on a disk thread.
   CellValue read_cell(CellSpace space, const std::string& key);
+  std::shared_ptr<const StoreSnapshot> create_snapshot(CellSpace space);
   CellPage scan_page(const CellScan& scan, WorkClass work_class);
   // Returns once no flush, compaction or other background work has run for a while.
   void wait_until_idle();

@@ -189,13 +189,24 @@ class DensityBenchmark {
     measure_random_lookups("present key", options_.lookup_count, true);
     measure_random_lookups("absent key", options_.lookup_count, false);
     print_result("anonymous memory, MB", measure_anonymous_bytes() / kMegabyte);
+    print_result("cache that keeps the indexes in memory, MB",
+                 static_cast<double>(store_.get_store().get_health().index_cache_bytes) / kMegabyte);
     print_result("descriptors", static_cast<double>(count_descriptors()));
   }
 
-  // Reads the pages that ReplicaScrubber asks for.
+  // The first page that ReplicaScrubber asks for.
+  CellScan make_scrub_scan(VolumeId volume) {
+    return {.space = {volume},
+            .start_key = "a",
+            .max_bytes = 256 << 10,
+            .max_count = 1000,
+            .snapshot = store_.create_snapshot({volume}),
+            .summarizes_large_cells = true};
+  }
+
   void measure_scrub() {
     constexpr uint64_t kMaxRecordCount = 500'000;
-    CellScan scan{.space = {1}, .start_key = make_record_key(0), .max_bytes = 256 << 10, .max_count = 1000};
+    CellScan scan = make_scrub_scan(1);
     uint64_t count = 0;
     const ProcessUsage start = measure_process_usage();
     while (count < std::min(record_count_, kMaxRecordCount)) {
@@ -286,7 +297,7 @@ class DensityBenchmark {
     print_result("photos: device bytes written per byte, one copy, no log",
                  usage.written_bytes / (kPhotoCount * kPhotoBytes));
     const ProcessUsage start = measure_process_usage();
-    CellScan scan{.space = {volume}, .max_bytes = 256 << 10, .max_count = 1000};
+    CellScan scan = make_scrub_scan(volume);
     for (CellPage page; !page.is_last; scan.start_key = page.cells.back().first + '\0')
       page = store_.scan_page(scan, WorkClass::kScrub);
     print_result("photos: device reads per MB of a scrub",

@@ -8,6 +8,7 @@
 #include "storage/disk_layout.h"
 #include "storage/generation_set.h"
 #include "storage/job_priority.h"
+#include "storage/parked_cursors.h"
 
 namespace twinstore {
 namespace {
@@ -48,7 +49,13 @@ struct CellSnapshot {
     ReadPins::Pin pin;
     std::shared_ptr<Generation> generation;
     Generation::Snapshot rows;
+    mutable ParkedCursors parked_cursors{};
   };
+
+  [[nodiscard]] ParkedCursors* find_parked_cursors(CellSpace space) const {
+    const auto part = parts.find(space);
+    return part == parts.end() ? nullptr : &part->second->parked_cursors;
+  }
 
   // It lacks the spaces that had no generation.
   std::map<CellSpace, std::unique_ptr<const Part>> parts;
@@ -317,20 +324,41 @@ Result<CellPage> CellDatabase::scan(const CellScan& scan, const CellSnapshot* sn
   if (!scan.end_key.empty()) range.end = encode_row_key(kCellKeyTag, scan.end_key);
   if (range.start >= range.end) return CellPage{.is_last = true};
   const ReadPins::Pin pin(read_pins_, scan.space);
-  const std::unique_ptr<RowCursor> cursor = create_cursor(scan.space, range, snapshot);
+  const uint64_t skipped_count = count_skipped_deletions();
+  ParkedCursors* parked = snapshot != nullptr ? snapshot->find_parked_cursors(scan.space) : nullptr;
+  std::unique_ptr<RowCursor> cursor = parked != nullptr ? parked->take_cursor(range) : nullptr;
+  if (!cursor) cursor = create_cursor(scan.space, range, snapshot);
   ValueReader reader(values_.get_directory(), scan.space);
   CellPage page;
   size_t total_bytes = 0;
   bool is_full = false;
   for (; cursor->is_valid() && !is_full; cursor->advance()) {
     auto& [key, value] = page.cells.emplace_back(cursor->get_cell_key(), cursor->get_value());
-    TWINSTORE_TRY_IO(check_result(reader.resolve_reference(key, value)));
+    if (!scan.summarizes_large_cells || !summarize_reference(key, value))
+      TWINSTORE_TRY_IO(check_result(reader.resolve_reference(key, value)));
     total_bytes += key.size() + value.size();
     is_full = total_bytes >= scan.max_bytes || page.cells.size() >= scan.max_count;
   }
   TWINSTORE_TRY_IO(check_result(cursor->get_status()));
   page.is_last = !cursor->is_valid();
+  if (const auto generation = generations_->find_generation(scan.space)) {
+    // The page's own rows outweigh as many deletions.
+    const uint64_t count = count_skipped_deletions() - skipped_count;
+    generation->get_skipped_deletions().record_scan(
+        {range.start, page.is_last ? range.end : std::string(cursor->get_row().key)},
+        count - std::min<uint64_t>(count, page.cells.size()));
+  }
+  if (parked != nullptr && !page.is_last && total_bytes >= ParkedCursors::kMinPageBytes)
+    parked->add_cursor(std::move(cursor),
+                       {encode_row_key(kCellKeyTag, page.cells.back().first + '\0'), range.end});
   return page;
+}
+
+void CellDatabase::close_parked_cursors() {
+  const std::lock_guard lock(snapshot_mutex_);
+  for (const auto& [handle, snapshot] : snapshots_) {
+    for (const auto& [space, part] : snapshot->parts) part->parked_cursors.close_cursors();
+  }
 }
 
 std::unique_ptr<RowCursor> CellDatabase::create_cursor(CellSpace space, const EncodedKeyRange& range,

@@ -94,6 +94,8 @@ class CellDatabase {
   Result<CellValue> read(CellSpace space, std::string_view key);
   Result<std::optional<CellHead>> read_head(CellSpace space, std::string_view key);
   Result<CellPage> scan(const CellScan& scan, const CellSnapshot* snapshot);
+  // Call periodically. See ParkedCursors.
+  void close_parked_cursors();
   // Call periodically, from one thread at a time. It makes reads of absent expiring cells fast.
   Result<> rebuild_expiring_filters();
   // The approximate stored bytes of the cells from `start_key` on.

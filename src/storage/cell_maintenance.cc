@@ -85,6 +85,7 @@ void CellMaintenance::delete_unused_files() {
   executor_.execute(
       queue_, WorkClass::kBatch,
       [database = database_]() -> Result<> {
+        database->close_parked_cursors();
         for (const std::shared_ptr<Generation>& generation : database->get_generations().list_generations())
           TWINSTORE_TRY_IO(generation->delete_obsolete_outcome_files());
         return database->get_generations().delete_dropped_directories();

@@ -25,6 +25,7 @@ class CellMaintenance {
   // See DiskHealth.
   [[nodiscard]] const std::map<VolumeId, uint64_t>& get_large_volumes() const { return large_volumes_; }
   [[nodiscard]] const std::shared_ptr<const DiskUsage>& get_usage() const { return usage_; }
+  [[nodiscard]] uint64_t get_index_bytes() const { return compactor_->get_index_bytes(); }
   // Returns a blocking task that waits for running work. Close the session first.
   [[nodiscard]] Task create_close_task() const;
 

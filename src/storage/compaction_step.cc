@@ -67,6 +67,24 @@ class StepSelector {
     return best_;
   }
 
+  std::optional<CompactionStep> select_purge_step(RangePurge& purge) const {
+    for (; !purge.is_finished(); ++purge.level) {
+      for (const TableInfo& table : levels_[purge.level]) {
+        if (table.deletion_count == 0 || !purge.range.overlaps({table.first_key, table.last_key + '\0'}))
+          continue;
+        if (table.max_sequence > limits_.oldest_snapshot) return std::nullopt;
+        std::optional<CompactionStep> step =
+            purge.level < base_level_
+                ? merge_runs()
+                : move_table(purge.level, table, find_overlapped_level(purge.level, table));
+        if (!step) continue;
+        if (purge.level < base_level_) purge.level = base_level_;
+        return step;
+      }
+    }
+    return std::nullopt;
+  }
+
  private:
   template <typename Plan>
   void consider(double urgency, const Plan& plan) {
@@ -181,6 +199,11 @@ class StepSelector {
 
 std::optional<CompactionStep> select_compaction(const TableLevels& levels, const CompactionLimits& limits) {
   return StepSelector(levels, limits).select_step();
+}
+
+std::optional<CompactionStep> select_purge_step(const TableLevels& levels, const CompactionLimits& limits,
+                                                RangePurge& purge) {
+  return StepSelector(levels, limits).select_purge_step(purge);
 }
 
 uint64_t sum_table_bytes(const TableLevels& levels) {

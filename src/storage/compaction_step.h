@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "storage/cell_keys.h"
+
 // Chooses a generation's next compaction. RocksDB's own choice knows neither the disk's other generations nor
 // its free space, and frees deleted rows only after further writes.
 
@@ -19,9 +21,11 @@ struct TableInfo {
   std::string last_key;
   // 0 once the last level has dropped the older versions of all its rows.
   uint64_t max_sequence = 0;
-  // Both are 0 until they are known.
+  // These are 0 until they are known.
   uint64_t row_count = 0;
   uint64_t deletion_count = 0;
+  // With the filter.
+  uint64_t index_bytes = 0;
 };
 
 inline constexpr int kLevelCount = 7;
@@ -55,6 +59,19 @@ struct CompactionStep {
 
 // Empty if none is needed, or none fits.
 std::optional<CompactionStep> select_compaction(const TableLevels& levels, const CompactionLimits& limits);
+
+// Moves the deletions of a key range down one level at a time, until they are dropped. Tables that are
+// flushed meanwhile stay, so it ends however many deletions follow.
+struct RangePurge {
+  [[nodiscard]] bool is_finished() const { return level == kLevelCount; }
+
+  EncodedKeyRange range;
+  int level = 0;
+};
+
+// Advances `purge` to its next step. Empty if it is finished, or waits for a snapshot to end.
+std::optional<CompactionStep> select_purge_step(const TableLevels& levels, const CompactionLimits& limits,
+                                                RangePurge& purge);
 
 uint64_t sum_table_bytes(const TableLevels& levels);
 

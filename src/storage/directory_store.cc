@@ -8,6 +8,7 @@
 #include "storage/disk_load_meter.h"
 #include "storage/disk_log.h"
 #include "storage/generation_state.h"
+#include "storage/resident_indexes.h"
 #include "storage/space_reserve.h"
 #include "storage/value_log.h"
 
@@ -70,6 +71,8 @@ class DirectoryStore final : public DiskStore {
     health.capacity_bytes = get_capacity_bytes();
     health.large_volumes = maintenance_.get_large_volumes();
     health.usage = maintenance_.get_usage();
+    health.index_cache_bytes = estimate_cache_bytes(maintenance_.get_index_bytes());
+    health.node_cache_bytes = cells_.get_database().get_options().block_cache->GetCapacity();
     health.load = load_meter_.get_load();
     health.quarantined_bytes = quarantined_bytes_;
     health.last_verification_micros = verifier_.get_finish_micros();

@@ -94,6 +94,8 @@ struct CellScan {
   std::shared_ptr<const StoreSnapshot> snapshot;
   // If it is cancelled, the store may skip the scan and its callback.
   CancellationToken cancellation;
+  // The store may return a cell as summarize_cell() does, which saves it the read of a large value.
+  bool summarizes_large_cells = false;
 };
 
 struct CellPage {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/generation_view.h"
+#include "storage/skipped_deletions.h"
 
 namespace twinstore {
 
@@ -62,6 +63,7 @@ class Generation : public std::enable_shared_from_this<Generation> {
   // Whether the compaction that it needs does not fit. Writes then do not wait for it.
   [[nodiscard]] bool is_compaction_blocked() const { return is_compaction_blocked_; }
   void set_compaction_blocked(bool is_blocked) { is_compaction_blocked_ = is_blocked; }
+  [[nodiscard]] SkippedDeletions& get_skipped_deletions() { return skipped_deletions_; }
 
   // Calls of these three must not overlap.
   // `run` and `header` may be null. `value_bytes` is the size of the large values that `run` refers to.
@@ -107,6 +109,7 @@ class Generation : public std::enable_shared_from_this<Generation> {
   std::atomic<uint64_t> buffered_bytes_ = 0;
   std::atomic<uint64_t> unflushed_value_bytes_ = 0;
   std::atomic<uint64_t> flush_bytes_;
+  SkippedDeletions skipped_deletions_;
 
   // Held while the files change.
   std::mutex commit_mutex_;

@@ -77,6 +77,8 @@ rocksdb::Options create_rocksdb_options(const CellDatabaseOptions& options) {
   // Indexes and filters take under 2 bytes per record, which is what lets them stay in memory.
   table.block_size = 8 * kKibibyte;
   table.index_block_restart_interval = 16;
+  // A scan that has read two blocks of a table in turn then reaches the full readahead in two more reads.
+  table.initial_auto_readahead_size = 64 * kKibibyte;
   // One absent key in 250 matches a table. A lookup searches about ten.
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(12));
   table.cache_index_and_filter_blocks = true;

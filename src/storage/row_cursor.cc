@@ -52,6 +52,7 @@ void MergingCursor::select_row() {
   while (!heap_.empty()) {
     const Row& row = sources_[heap_.front()]->get_row();
     if (row.value || yields_deletions_) return set_row(row);
+    ++thread_merged_deletion_count;
     if (!skip_key()) return;
   }
   finish();

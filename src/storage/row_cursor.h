@@ -48,6 +48,9 @@ class RowCursor {
 
 using RowCursors = std::vector<std::unique_ptr<RowCursor>>;
 
+// The deletions that the MergingCursors of this thread have skipped.
+inline thread_local uint64_t thread_merged_deletion_count = 0;
+
 // Yields the newest row of each key. An error of any source ends it.
 class MergingCursor final : public RowCursor {
  public:

@@ -5,7 +5,9 @@
 #include <rocksdb/sst_partitioner.h>
 
 #include <algorithm>
+#include <ranges>
 
+#include "common/check.h"
 #include "disk/rocksdb_env.h"
 #include "storage/rocksdb_options.h"
 
@@ -14,7 +16,7 @@ namespace {
 
 // RocksDB's minimum. Opening a database then loads 2 tables instead of 16.
 constexpr int kInitialOpenFileCount = 20;
-constexpr int kMaxLoadedCountsPerCall = 32;
+constexpr int kMaxLoadedTableCount = 32;
 // Each generation has a MANIFEST, which is replaced when it reaches this share of the capacity.
 constexpr uint64_t kCapacityBytesPerManifestByte = 4096;
 constexpr uint64_t kMinManifestBytes = uint64_t{128} << 10;
@@ -122,7 +124,7 @@ void TableSet::update_levels() {
         counts = row_counts.insert(*loaded).first->second;
       levels->at(level.level)
           .push_back({table.file_number, table.size, table.file_checksum, table.smallestkey, table.largestkey,
-                      table.largest_seqno, counts.row_count, counts.deletion_count});
+                      table.largest_seqno, counts.row_count, counts.deletion_count, counts.index_bytes});
     }
   }
   row_counts_ = std::move(row_counts);
@@ -173,7 +175,6 @@ Result<RowState> TableSet::find_row(std::string_view key, bool allows_io, std::s
 }
 
 std::unique_ptr<RowCursor> TableSet::create_cursor(EncodedKeyRange range, const rocksdb::Snapshot* snapshot) {
-  disable_perf_counters();
   return std::make_unique<TableSetCursor>(*database_, std::move(range), snapshot);
 }
 
@@ -226,6 +227,7 @@ Result<bool> TableSet::run_compaction(const CompactionStep& step, uint64_t table
   paths.reserve(step.table_numbers.size());
   for (const uint64_t number : step.table_numbers) paths.push_back(get_table_path(number));
   cut_keys_ = step.cut_keys;
+  disable_perf_counters();
   rocksdb::CompactionJobInfo job;
   rocksdb::Status status;
   mutex_monitor_->run_as_holder(
@@ -238,23 +240,38 @@ Result<bool> TableSet::run_compaction(const CompactionStep& step, uint64_t table
   return true;
 }
 
-Result<bool> TableSet::load_row_counts() {
+Result<bool> TableSet::load_tables() {
   const std::shared_ptr<const TableLevels> levels = get_levels();
-  int loaded_count = 0;
+  std::vector<const TableInfo*> tables;
+  std::unique_lock lock(update_mutex_);
   for (const std::vector<TableInfo>& level : *levels) {
     for (const TableInfo& table : level) {
-      if (table.row_count != 0 || loaded_count == kMaxLoadedCountsPerCall) continue;
-      ++loaded_count;
-      // These options leave the block cache alone.
-      rocksdb::SstFileReader reader(context_.outcome_options);
-      TWINSTORE_TRY_IO(convert_status(reader.Open(get_table_path(table.number))));
-      const auto properties = reader.GetTableProperties();
-      const std::lock_guard lock(update_mutex_);
-      row_counts_[table.number] = {properties->num_entries, properties->num_deletions};
+      if (!row_counts_.contains(table.number)) tables.push_back(&table);
     }
   }
-  if (loaded_count != 0) update_levels();
-  return loaded_count != 0;
+  lock.unlock();
+  if (tables.empty()) return false;
+  // The last level comes first, because a table's properties are read with those of the tables below it.
+  for (const TableInfo* table : tables | std::views::reverse | std::views::take(kMaxLoadedTableCount)) {
+    const EncodedKeyRange keys{table->first_key, table->first_key + '\0'};
+    // It opens the tables that contain the key, and reads no data block.
+    estimate_bytes(keys);
+    const rocksdb::Range range(keys.start, keys.end);
+    rocksdb::TablePropertiesCollection properties;
+    TWINSTORE_TRY_IO(convert_status(
+        database_->GetPropertiesOfTablesInRange(database_->DefaultColumnFamily(), &range, 1, &properties)));
+    const auto found = std::ranges::find_if(properties, [&](const auto& entry) {
+      return entry.first.ends_with(fmt::format("/{:06}.sst", table->number));
+    });
+    TWINSTORE_CHECK(found != properties.end());
+    const rocksdb::TableProperties& values = *found->second;
+    lock.lock();
+    row_counts_[table->number] = {values.num_entries, values.num_deletions,
+                                  values.index_size + values.filter_size};
+    lock.unlock();
+  }
+  update_levels();
+  return true;
 }
 
 Result<> TableSet::delete_obsolete_tables() {

@@ -46,8 +46,8 @@ class TableSet {
   // Returns false if it was abandoned; see ScopedWriteGate. Call it and the next two from one thread at a
   // time.
   Result<bool> run_compaction(const CompactionStep& step, uint64_t table_bytes);
-  // Reads the row counts of a few tables. Returns whether any was unknown.
-  Result<bool> load_row_counts();
+  // Opens a few tables, which loads their indexes, and reads their counts. Returns whether any was new.
+  Result<bool> load_tables();
   // If a read was the last user of a compaction's input, RocksDB keeps it until the next compaction.
   Result<> delete_obsolete_tables();
   Result<> set_open_table_count(size_t count);
@@ -63,6 +63,7 @@ class TableSet {
   struct RowCounts {
     uint64_t row_count = 0;
     uint64_t deletion_count = 0;
+    uint64_t index_bytes = 0;
   };
 
   TableSet(CellContext& context, std::string directory)

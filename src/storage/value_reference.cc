@@ -2,6 +2,7 @@
 
 #include "storage/disk_store.h"
 #include "storage/encoding.h"
+#include "storage/log_format.h"
 
 namespace twinstore {
 namespace {
@@ -18,6 +19,10 @@ ValueExtent read_extent(ByteReader& reader) {
   if ((extent.file & kVersionFlag) != 0) extent.version = reader.read_integer<uint64_t>();
   extent.file &= ~kVersionFlag;
   return extent;
+}
+
+std::string encode_summary(const CellHead& head, uint64_t checksum) {
+  return std::string(head.get_bytes()) + encode_integer(head.cell_size) + encode_integer(checksum);
 }
 
 }  // namespace
@@ -54,6 +59,17 @@ std::optional<ValueReference> find_reference(std::string_view key, std::string_v
   ValueReference reference{.extent = read_extent(reader), .head = make_cell_head(reader.get_remainder())};
   reference.head.cell_size = reference.extent.size;
   return reference;
+}
+
+void summarize_cell(std::string& cell) {
+  if (cell.size() >= kMinLargeValueBytes) cell = encode_summary(make_cell_head(cell), compute_checksum(cell));
+}
+
+bool summarize_reference(std::string_view key, std::string& stored) {
+  const std::optional<ValueReference> reference = find_reference(key, stored);
+  if (!reference || reference->extent.size < kMinLargeValueBytes) return false;
+  stored = encode_summary(reference->head, reference->extent.checksum);
+  return true;
 }
 
 }  // namespace twinstore

@@ -4,14 +4,17 @@
 
 #include <algorithm>
 
+#include "storage/value_reference.h"
 #include "transaction/record_cell.h"
 
 namespace twinstore {
 namespace {
 
-// Nodes of different versions compare these hashes, so the function must not change.
+// Nodes of different versions compare these hashes, so the function changes only with the peer protocol.
+// A large value counts by its checksum, against which the disk's verifier checks it.
 uint64_t hash_record(const v1::Record& record) {
-  const std::string cell = encode_record(record.version(), record.value());
+  std::string cell = encode_record(record.version(), record.value());
+  summarize_cell(cell);
   return XXH3_64bits_withSeed(cell.data(), cell.size(),
                               XXH3_64bits(record.key().data(), record.key().size()));
 }
@@ -106,7 +109,7 @@ void RecordSnapshot::read(NodeId sender, const wire::ScanRead& read,
   const auto scan_space = [this, read](CellSpace space, std::shared_ptr<const StoreSnapshot> snapshot,
                                        std::function<void(CellPage)> handle_page) {
     store_.scan({space, read.start_key(), read.end_key(), read.max_bytes(), read.max_count(),
-                 std::move(snapshot), lifetime_.make_token()},
+                 std::move(snapshot), lifetime_.make_token(), read.is_digest()},
                 static_cast<WorkClass>(read.priority()), lifetime_.bind(std::move(handle_page)));
   };
   auto finish_read = [this, sender, read, done = std::move(done)](CellPage page) {
