@@ -230,9 +230,7 @@ void Node::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
   if (leases_.handle_heartbeat(sender, heartbeat)) volumes_.advance_new_owners();
   const bool is_echo = heartbeat.echoed_process_id() == leases_.get_process_id();
   const auto round_trip_time = is_echo ? std::optional(leases_.get_round_trip_time(sender)) : std::nullopt;
-  if (get_map().get_revision() != 0)
-    clock_.add_peer_clock(sender, heartbeat.wall_micros() + heartbeat.coalescing_delay_us(),
-                          heartbeat.timestamp(), round_trip_time);
+  if (get_map().get_revision() != 0) clock_.add_peer_clock(sender, heartbeat, round_trip_time);
   pacer_.handle_heartbeat(sender, heartbeat, round_trip_time);
   link_delay_.handle_heartbeat(sender, round_trip_time);
   if (heartbeat.is_link_delayed()) leases_.excuse_link_delay();

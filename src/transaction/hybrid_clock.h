@@ -7,6 +7,8 @@
 
 #include "common/ids.h"
 #include "common/runtime.h"
+#include "transaction/clock_rate_meter.h"
+#include "twinstore/wire/replication.pb.h"
 
 namespace twinstore {
 
@@ -26,13 +28,13 @@ class HybridClock {
   void observe(Timestamp timestamp);
   // The other nodes that the map shows as working. Until one's clock is known, it may be any time.
   void set_expected_peers(std::set<NodeId> peers) { expected_peers_ = std::move(peers); }
-  // Call with the clocks in each heartbeat, and with its round trip time if it has one.
-  void add_peer_clock(NodeId peer, uint64_t wall_micros, Timestamp timestamp,
-                      std::optional<Duration> round_trip_time);
+  // Call with each heartbeat, and with its round trip time if it has one.
+  void add_peer_clock(NodeId peer, const wire::Heartbeat& heartbeat, std::optional<Duration> round_trip_time);
   // Milliseconds since this clock or the median last jumped, rounded up; 0 if neither has.
   [[nodiscard]] uint64_t get_jump_age_ms() const;
 
  private:
+  // While timestamps are ahead of the median they advance once per tick, so they still order commits by time.
   static constexpr Duration kSlowTickDuration = 10us;
 
   struct PeerClock {
@@ -40,22 +42,27 @@ class HybridClock {
     // Bounds of its wall clock minus this node's monotonic clock.
     int64_t min_offset_micros = 0;
     int64_t max_offset_micros = 0;
+    ClockRateMeter rate;
   };
 
   // The median. 0 until a peer's clock is known.
-  [[nodiscard]] uint64_t get_agreed_micros() const;
+  [[nodiscard]] uint64_t get_agreed_micros(Time now) const;
+  // The largest correction that is no jump.
+  [[nodiscard]] int64_t get_drift_limit_micros() const;
   // The next timestamp.
-  [[nodiscard]] Timestamp get_current_micros() const;
-  // While timestamps are ahead of the median they follow this clock, so they still order commits by time.
-  [[nodiscard]] int64_t get_slow_micros() const { return runtime_.now() / kSlowTickDuration; }
+  [[nodiscard]] Timestamp get_current_micros(Time now) const;
+  // `timestamp` exceeds `latest_`.
+  void advance_to(Timestamp timestamp, Time now);
 
   const Runtime& runtime_;
   Timestamp latest_ = 0;
-  // The highest difference between an observed timestamp and get_slow_micros() at that time.
+  // The highest difference between an observed timestamp and the slow ticks at that time.
   std::optional<int64_t> slow_offset_micros_;
   std::set<NodeId> expected_peers_;
   std::map<NodeId, PeerClock> peer_clocks_;
   std::optional<int64_t> median_offset_micros_;
+  // By how much the fastest of the nodes' monotonic clocks is proven to outrun the slowest, as a fraction.
+  double rate_spread_ = 0;
   std::optional<Time> jump_time_;
 };
 

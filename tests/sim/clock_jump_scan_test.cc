@@ -122,5 +122,36 @@ TEST_F(SmallClockStepScanTest, WriteWithAConditionOnAnEarlierOneKeepsItsOrder) {
   EXPECT_EQ(page.records_size(), 2);
 }
 
+// The parameter is each node's clock drift, in percent.
+class DriftingClockScanTest : public ScenarioTest, public testing::WithParamInterface<std::array<int, 4>> {};
+
+// N40
+TEST_P(DriftingClockScanTest, ScanDoesNotWaitOutUnequalRates) {
+  start_cluster({.nodes_per_site = 2, .groups_per_site = 2, .network = {.link_latency = 10ms}});
+  for (const NodeId node : get_cluster().list_nodes())
+    get_cluster().get_machine(node).set_clock_drift(GetParam().at(node - 1) / 100.0);
+  run_for(3s);
+  Client& client = get_cluster().add_client(kNorth);
+  const auto time_scan = [&] {
+    const Time start_time = get_scenario().get_world().now();
+    EXPECT_TRUE(
+        get_scenario().wait_for_call<v1::ScanResponse>([&](auto done) { client.scan({}, {}, done); }));
+    return get_scenario().get_world().now() - start_time;
+  };
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_LT(time_scan(), 250ms);
+    run_for(130ms);
+  }
+  // A step is still waited out.
+  for (const NodeId node : get_cluster().list_nodes())
+    get_cluster().get_machine(node).set_wall_clock_skew(100ms);
+  run_for(100ms);
+  EXPECT_GT(time_scan(), 250ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Rates, DriftingClockScanTest,
+                         testing::Values(std::array{-5, 5, 5, -5}, std::array{5, 5, -5, 0},
+                                         std::array{0, -5, 5, 0}));
+
 }  // namespace
 }  // namespace twinstore::sim
