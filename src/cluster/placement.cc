@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 namespace twinstore {
 namespace {
@@ -28,10 +29,22 @@ Placement::Placement(const ClusterMap& map) {
     site_disks_[slots_[id].site].push_back(id);
     if (disk.node() >= node_loads_.size()) node_loads_.resize(disk.node() + 1);
   }
+  for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces())
+    first_volumes_.push_back(keyspace.first_volume());
+  std::ranges::sort(first_volumes_);
+  const std::vector<int32_t> node_counts(node_loads_.size());
+  keyspace_loads_.resize(first_volumes_.size() + 1,
+                         {node_counts, node_counts, std::vector<int32_t>(slots_.size())});
   for (const auto& [id, volume] : map.get_all_volumes()) count_config(id, volume.config(), 1);
 }
 
+size_t Placement::get_keyspace_index(VolumeId volume) const {
+  return is_commit_log(volume) ? 0
+                               : std::ranges::upper_bound(first_volumes_, volume) - first_volumes_.begin();
+}
+
 void Placement::count_config(VolumeId volume, const wire::VolumeConfig& config, int sign) {
+  KeyspaceLoad& keyspace = keyspace_loads_[get_keyspace_index(volume)];
   for (const wire::Member& member : config.members()) {
     DiskSlot& slot = slots_[member.disk()];
     NodeLoad& node = node_loads_[slot.node];
@@ -41,10 +54,15 @@ void Placement::count_config(VolumeId volume, const wire::VolumeConfig& config, 
       continue;
     }
     (member.is_leaving() ? slot.leaving_count : slot.replica_count) += sign;
-    if (!member.is_leaving()) node.replica_count += sign;
+    if (!member.is_leaving()) {
+      node.replica_count += sign;
+      keyspace.node_replica_counts[slot.node] += sign;
+      keyspace.disk_replica_counts[member.disk()] += sign;
+    }
     if (member.disk() != config.owner()) continue;
     slot.owned_count += sign;
     node.owned_count += sign;
+    keyspace.node_owned_counts[slot.node] += sign;
   }
 }
 
@@ -84,6 +102,58 @@ DiskId Placement::choose_disk(SiteId site, VolumeId volume, const CostFunction& 
     best_rank = rank;
   }
   return best;
+}
+
+std::vector<DiskId> Placement::list_lighter_disks(VolumeId volume, DiskId source) const {
+  const KeyspaceLoad& keyspace = keyspace_loads_[get_keyspace_index(volume)];
+  const auto get_load = [&](DiskId disk) {
+    const DiskSlot& slot = slots_[disk];
+    const double node_share = slot.node == slots_[source].node ? -0.5 : 0.5;
+    const double disk_share = disk == source ? -0.5 : 0.5;
+    return Load{(keyspace.node_replica_counts[slot.node] + node_share) /
+                    std::max(1, node_loads_[slot.node].disk_count),
+                keyspace.disk_replica_counts[disk] + disk_share, slot.replica_count + disk_share};
+  };
+  const Load source_load = get_load(source);
+  std::vector<DiskId> disks;
+  for (const DiskId disk : site_disks_[slots_[source].site]) {
+    if (is_move_useful(source_load, get_load(disk), {kNodeCopyTolerance, kDiskTolerance, kDiskTolerance}))
+      disks.push_back(disk);
+  }
+  std::ranges::sort(disks, {},
+                    [&](DiskId disk) { return std::pair(get_load(disk), hash_pair(volume, disk)); });
+  return disks;
+}
+
+Load Placement::get_owner_load(VolumeId volume, DiskId disk) const {
+  const DiskSlot& slot = slots_[disk];
+  return {keyspace_loads_[get_keyspace_index(volume)].node_owned_counts[slot.node] + 0.5,
+          node_loads_[slot.node].owned_count + 0.5, slot.owned_count + 0.5};
+}
+
+bool Placement::is_owner_move_useful(VolumeId volume, DiskId owner, DiskId target) const {
+  if (slots_[owner].node == slots_[target].node) return false;
+  Load owner_load = get_owner_load(volume, owner);
+  for (double& count : owner_load) --count;
+  return is_move_useful(owner_load, get_owner_load(volume, target),
+                        {kNodeOwnerTolerance, kNodeOwnerTolerance, kDiskTolerance});
+}
+
+void Placement::balance_owners(std::span<const VolumeId> volumes, std::vector<wire::VolumeConfig>& configs) {
+  for (bool has_moved = true; std::exchange(has_moved, false);) {
+    for (size_t index = 0; index < volumes.size(); ++index) {
+      wire::VolumeConfig& config = configs[index];
+      for (const wire::Member& member : config.members()) {
+        if (slots_[member.disk()].site != slots_[config.owner()].site ||
+            !is_owner_move_useful(volumes[index], config.owner(), member.disk()))
+          continue;
+        count_config(volumes[index], config, -1);
+        config.set_owner(member.disk());
+        count_config(volumes[index], config, 1);
+        has_moved = true;
+      }
+    }
+  }
 }
 
 DiskList Placement::choose_site_copies(SiteId site, VolumeId volume, size_t copy_count,
@@ -143,6 +213,7 @@ std::vector<wire::VolumeConfig> Placement::place_volumes(const ClusterMap& map,
     if (owner != set.end()) config.set_owner(*owner);
     count_config(volume, config, 1);
   }
+  balance_owners(volumes, configs);
   return configs;
 }
 

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "cluster/balance.h"
 #include "cluster/cluster_map.h"
 
 namespace twinstore {
@@ -29,11 +30,6 @@ struct DiskSlot {
   // Copies of commit logs, which the other counts omit.
   int32_t log_count = 0;
 };
-
-// Whether moving a copy from `source` to `target` is worth its cost for balance alone.
-inline bool is_overloaded(const DiskSlot& source, const DiskSlot& target) {
-  return 3 * source.replica_count > 4 * target.replica_count + 6;
-}
 
 // The failure domains and loads of a map's disks, and the choice of disks for new copies.
 class Placement {
@@ -62,6 +58,18 @@ class Placement {
   [[nodiscard]] DiskId choose_disk(SiteId site, VolumeId volume, const CostFunction& get_cost,
                                    bool is_owner = false) const;
 
+  // Adds `disk` to those by which its node's share of the copies is measured.
+  void count_record_disk(DiskId disk) { ++node_loads_[slots_[disk].node].disk_count; }
+  // The disks to which a copy of `volume` should move from `source` for balance alone, best first. Balance is
+  // per keyspace, whose volumes are alike in size and traffic: first over the nodes, in proportion to their
+  // disks, and then over the disks.
+  [[nodiscard]] std::vector<DiskId> list_lighter_disks(VolumeId volume, DiskId source) const;
+  // The ownership of the keyspace on the node of `disk`, of all keyspaces there, and on the disk.
+  [[nodiscard]] Load get_owner_load(VolumeId volume, DiskId disk) const;
+  [[nodiscard]] bool is_owner_move_useful(VolumeId volume, DiskId owner, DiskId target) const;
+  // Equal for the volumes of one keyspace.
+  [[nodiscard]] size_t get_keyspace_index(VolumeId volume) const;
+
   // Chooses the members and owner of each of `volumes`, and counts their load. Copies in a site are
   // independent. Each disk joins a bounded number of distinct replica sets. A volume gets fewer than
   // copies_per_site copies in a site that has too few eligible disks, and at least two in a site that
@@ -76,13 +84,28 @@ class Placement {
     int32_t replica_count = 0;
     int32_t owned_count = 0;
     int32_t log_count = 0;
+    // See count_record_disk().
+    int32_t disk_count = 0;
   };
 
+  // By NodeId or DiskId.
+  struct KeyspaceLoad {
+    std::vector<int32_t> node_replica_counts;
+    std::vector<int32_t> node_owned_counts;
+    std::vector<int32_t> disk_replica_counts;
+  };
+
+  // Until no move within a site is useful.
+  void balance_owners(std::span<const VolumeId> volumes, std::vector<wire::VolumeConfig>& configs);
   [[nodiscard]] DiskList choose_site_copies(SiteId site, VolumeId volume, size_t copy_count,
                                             const CostFunction& get_cost, bool is_home) const;
 
   std::vector<DiskSlot> slots_;
   std::vector<NodeLoad> node_loads_;
+  // Ascending, one for each keyspace.
+  std::vector<VolumeId> first_volumes_;
+  // By get_keyspace_index().
+  std::vector<KeyspaceLoad> keyspace_loads_;
   std::array<std::vector<DiskId>, 2> site_disks_;
 };
 

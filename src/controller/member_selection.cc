@@ -14,6 +14,9 @@ constexpr int32_t kMaxLeavingCopiesPerDisk = 2;
 // A log-only second domain is replaced above kMaxCopyFraction, by a disk at or below this fraction.
 constexpr double kMaxLogStartFraction = 0.88;
 
+// A disk counts as no slower than another up to this multiple of the other's mean sync.
+constexpr uint64_t kComparableDelayFactor = 4;
+
 // What the disk of a second domain must have room for.
 enum class RequiredRoom : uint8_t { kCopy, kLog, kNone };
 
@@ -125,14 +128,29 @@ class MemberSelector {
            context_.placement.is_independent(disk, others) && !is_draining(disk);
   }
 
+  [[nodiscard]] bool can_take_new_copy(DiskId disk, const DiskList& others) const {
+    return is_candidate(disk, others) && !contains_disk(copies_, disk) && can_complete({.disk = disk});
+  }
+
+  // The best disk that would improve the balance by taking the copy on `source`, or 0.
+  [[nodiscard]] DiskId choose_lighter_disk(DiskId source, const DiskList& others) {
+    const std::pair key(context_.placement.get_keyspace_index(volume_.id()), source);
+    if (context_.balanced_disks.contains(key)) return 0;
+    std::vector<DiskId> disks = context_.placement.list_lighter_disks(volume_.id(), source);
+    std::erase_if(disks, [&](DiskId disk) { return !is_candidate(disk, {}) || is_slow(disk); });
+    if (disks.empty()) context_.balanced_disks.insert(key);
+    const auto target = std::ranges::find_if(
+        disks, [&](DiskId disk) { return can_take_new_copy(disk, others) && has_room(disk, kRoomFraction); });
+    return target == disks.end() ? 0 : *target;
+  }
+
   // A disk with no copy of the volume that is independent of `others`, or 0. `node` restricts it unless 0.
   [[nodiscard]] DiskId choose_new_disk(SiteId site, const DiskList& others, NodeId node = 0,
                                        bool may_defer = true) const {
     return context_.placement.choose_disk(site, volume_.id(), [&](DiskId disk) {
       const DiskView& view = get_view(disk);
       if (node != 0 && get_slot(disk).node != node) return -1;
-      if (!is_candidate(disk, others) || contains_disk(copies_, disk) || !can_complete({.disk = disk}))
-        return -1;
+      if (!can_take_new_copy(disk, others)) return -1;
       if (is_log() && (may_defer ? is_slow(disk) : view.is_slow)) return -1;
       const int space_cost = has_room(disk, kRoomFraction) ? 0 : (has_room(disk, kFillingFraction) ? 1 : 3);
       return (view.is_slow ? 4 : 0) + space_cost;
@@ -259,10 +277,27 @@ class MemberSelector {
     }
   }
 
+  // When all disks are slow, each is evicted in turn for a moment. A volume that dropped them at once would
+  // get no faster, and would lose its copies sooner than it regains them.
+  [[nodiscard]] bool is_eviction_useless(DiskId disk, uint64_t member_latency_us) const {
+    const DiskView& view = get_view(disk);
+    const bool is_delayed =
+        view.is_evicted_for_delay || (view.is_slow && view.condition == DiskCondition::kSuspect);
+    return is_delayed && !context_.view.is_site_lost[get_slot(disk).site] && view.report != nullptr &&
+           std::max(view.report->stall_us(), view.report->sync_latency_us()) <
+               kComparableDelayFactor * member_latency_us;
+  }
+
   // Keeps in-sync members beyond the target, and suspect disks if they hold the only full copies.
   void keep_full_copies() {
+    uint32_t member_latency_us = 0;
+    for (const Copy& member : members_) {
+      if (const wire::DiskReport* report = get_view(member.disk).report)
+        member_latency_us = std::max(member_latency_us, report->sync_latency_us());
+    }
     for (const Copy& copy : copies_) {
-      if (copy.is_in_sync && is_in_service(copy.disk) && !contains_disk(members_, copy.disk))
+      if (copy.is_in_sync && !contains_disk(members_, copy.disk) &&
+          (is_in_service(copy.disk) || is_eviction_useless(copy.disk, member_latency_us)))
         members_.push_back(copy);
     }
     if (service_ != DiskCondition::kUp || std::ranges::any_of(members_, &Copy::is_in_sync)) return;
@@ -360,11 +395,10 @@ class MemberSelector {
       if (slot.leaving_count >= (must_leave ? kMaxLeavingCopiesPerDisk : 1)) continue;
       DiskList others = get_disks(members_);
       others.erase(std::ranges::find(others, member.disk));
-      const DiskId target = choose_new_disk(slot.site, others);
-      if (target == 0 || !get_view(target).is_stable) continue;
-      const bool is_unbalanced = is_overloaded(slot, get_slot(target));
-      if (!has_room(target, must_leave ? kFillingFraction : kRoomFraction) ||
-          !(must_leave || is_filling || is_unbalanced))
+      const DiskId target = must_leave || is_filling ? choose_new_disk(slot.site, others)
+                                                     : choose_lighter_disk(member.disk, others);
+      if (target == 0 || !get_view(target).is_stable ||
+          !has_room(target, must_leave ? kFillingFraction : kRoomFraction))
         continue;
       TWINSTORE_PROBE("controller.move_copy");
       --context_.copy_move_budget;

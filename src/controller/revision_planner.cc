@@ -179,19 +179,6 @@ void plan_winner(const ClusterMap& map, const ClusterView& view, wire::MapUpdate
   }
 }
 
-// Spares a balanced cluster the search for a better disk for every copy.
-bool has_overloaded_disk(const PlanContext& context, SiteId site) {
-  std::vector<DiskSlot> slots;
-  for (const DiskId disk : context.placement.get_site_disks(site)) {
-    if (context.view.disks[disk].is_stable && !context.map.get_disk(disk).is_draining()) {
-      slots.push_back(context.placement.get_slot(disk));
-    }
-  }
-  if (slots.empty()) return false;
-  const auto [lightest, heaviest] = std::ranges::minmax(slots, {}, &DiskSlot::replica_count);
-  return is_overloaded(heaviest, lightest);
-}
-
 // A transaction on a keyspace whose owners are split between the sites crosses the link several times. So
 // none of a keyspace's volumes fails back while the returned site is copying over a quarter of those whose
 // home it is. With fewer at home, the extra crossings also cancel the relief for the link's busy direction.
@@ -270,8 +257,11 @@ wire::MapUpdate plan_revision(const ClusterMap& map, const ClusterView& view, co
   const size_t budget =
       options.may_move ? std::max(kMinMoveBatchCount, map.get_volumes().size() / kMoveBatchDivisor) : 0;
   PlanContext context{map, view, Placement(map), options.wall_micros, budget, budget};
-  context.may_rebalance =
-      options.may_rebalance && (has_overloaded_disk(context, 0) || has_overloaded_disk(context, 1));
+  context.may_rebalance = options.may_rebalance;
+  for (const auto& [id, disk] : map.get_disks()) {
+    if (view.disks[id].is_stable && !view.disks[id].is_commit_log_disk && !disk.is_draining())
+      context.placement.count_record_disk(id);
+  }
   if (options.may_move) {
     context.node_join_budget = kNodeJoinBatchCount;
     context.trial_join_budget = view.is_trial_paused ? 0 : 1 + map.get_volumes().size() / kTrialStepCount;

@@ -79,6 +79,14 @@ void demote_outvoted_copies(const PlanContext& context, const wire::VolumeInfo& 
   }
 }
 
+// Whether the node of `member` can answer a recovery of `log` from memory, although the disk cannot (L18).
+bool is_log_in_memory(const PlanContext& context, VolumeId log, const wire::Member& member) {
+  const DiskView& view = context.view.disks[member.disk()];
+  if (!is_commit_log(log) || view.report == nullptr || view.incarnation != member.incarnation()) return false;
+  return view.is_evicted_for_delay ? member.is_in_sync()
+                                   : std::ranges::count(view.report->retained_logs(), log) > 0;
+}
+
 // Whether a recovery could find enough evidence. If not, a new configuration would only add to the
 // history, and would evict members that may return in sync. The recovering owner applies the exact rule.
 bool is_recovery_possible(const PlanContext& context, const wire::VolumeInfo& volume) {
@@ -88,7 +96,10 @@ bool is_recovery_possible(const PlanContext& context, const wire::VolumeInfo& vo
         index == volume.history_size() ? volume.config() : volume.history(index);
     DiskList disks;
     for (const wire::Member& member : config.members()) disks.push_back(member.disk());
-    const EvidenceTally tally = tally_members(context.map, context.view, config);
+    EvidenceTally tally = tally_members(context.map, context.view, config);
+    if (std::ranges::any_of(config.members(),
+                            std::bind_front(is_log_in_memory, std::cref(context), volume.id())))
+      tally.add_unchanged_member();
     // A configuration in one disk group committed nothing (C11), but its members may hold all earlier
     // entries.
     if (context.placement.count_groups(disks) < 2) {
@@ -144,7 +155,7 @@ DiskId choose_owner(PlanContext& context, const wire::VolumeInfo& volume, const 
                       is_mismatched(volume, copy.disk), is_suspect, may_change_site && is_slow(copy),
                       get_slot(copy).site != site, is_slow(copy), get_slot(copy).node != volume.home_node(),
                       copy.is_leaving || context.map.get_disk(copy.disk).is_draining(),
-                      get_slot(copy).owned_count);
+                      context.placement.get_owner_load(volume.id(), copy.disk));
   });
   if (current == members.end() || is_outvoted(volume, current->disk) ||
       (best.is_in_sync && !current->is_in_sync))
@@ -166,9 +177,9 @@ DiskId choose_owner(PlanContext& context, const wire::VolumeInfo& volume, const 
   }
   if (is_toward_site && std::ranges::binary_search(context.deferred_failbacks, volume.id()))
     return current->disk;
-  const bool is_misplaced = is_commit_log(volume.id())
-                                ? get_slot(best).node == volume.home_node()
-                                : 2 * get_slot(*current).owned_count > 3 * get_slot(best).owned_count + 4;
+  const bool is_misplaced = is_commit_log(volume.id()) ? get_slot(best).node == volume.home_node()
+                                                       : context.placement.is_owner_move_useful(
+                                                             volume.id(), current->disk, best.disk);
   const bool is_settled =
       volume.activated_epoch() == volume.config().epoch() && context.view.disks[best.disk].is_stable;
   if (context.owner_move_budget == 0 || !is_settled || !(is_toward_site || is_misplaced) ||

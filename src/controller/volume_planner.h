@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 #include <optional>
 
@@ -23,8 +25,11 @@ struct PlanContext {
   // How many copies each node may gain in this revision without a failure that forces it, and has gained.
   size_t node_join_budget = 0;
   std::map<NodeId, size_t> join_counts{};
-  // Whether copies may move only to even out the number per disk.
+  // Whether copies may move only for balance.
   bool may_rebalance = false;
+  // The keyspace indexes and disks for which no lighter disk was found. It spares a balanced cluster the
+  // search for every copy.
+  absl::flat_hash_set<std::pair<size_t, DiskId>> balanced_disks{};
   // Volumes that stay with the winner site although they could fail back; ascending.
   std::vector<VolumeId> deferred_failbacks{};
   // How many more volumes may gain members in the site on trial.

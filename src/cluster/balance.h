@@ -1,0 +1,34 @@
+#pragma once
+
+#include <array>
+
+namespace twinstore {
+
+// What a disk and its node carry, in three measures of falling importance. Each counts half of the volume
+// that is being placed, which makes it the growth of a sum of squares if the volume goes there.
+using Load = std::array<double, 3>;
+
+// A move must gain this much in one measure: the source has more than `ratio` times the target, plus
+// `margin`.
+struct Tolerance {
+  double ratio = 1;
+  double margin = 0;
+};
+
+// Keeps every node within 25% of the mean, and the ownership, which is cheap to move, closer.
+inline constexpr Tolerance kNodeCopyTolerance{1.15, 0};
+inline constexpr Tolerance kNodeOwnerTolerance{1.05, 0};
+// Disks hold so few volumes that a new keyspace's placement may already differ by two.
+inline constexpr Tolerance kDiskTolerance{4.0 / 3, 0.9};
+
+// Whether a move gains beyond the tolerance in one measure, and loses in no earlier one. Each such move
+// lowers the three sums of squares lexicographically, so the moves end.
+inline bool is_move_useful(const Load& source, const Load& target,
+                           const std::array<Tolerance, 3>& tolerances) {
+  for (size_t index = 0; index < source.size() && source[index] >= target[index]; ++index) {
+    if (source[index] > tolerances[index].ratio * target[index] + tolerances[index].margin) return true;
+  }
+  return false;
+}
+
+}  // namespace twinstore
