@@ -295,7 +295,14 @@ void FaultInjector::stop_commit_log() {
     for (const wire::Member& member : log.config().members()) disks.push_back(member.disk());
   }
   world_.trace("FAULT commit log {} stops with disks {}", log_id, disks);
-  for (const DiskId disk : disks) cluster_.get_disk(disk).fail();
+  // A node that keeps running still has the log in memory.
+  const bool is_restarted = !fault && random_.draw_chance(0.5);
+  for (const DiskId disk : disks) {
+    cluster_.get_disk(disk).fail();
+    if (!is_restarted) continue;
+    cluster_.crash(cluster_.get_disk(disk).get_machine().get_id());
+    cluster_.start(cluster_.get_disk(disk).get_machine().get_id());
+  }
   const Duration duration =
       random_.draw_duration(kMinDeadLogDuration, kMinDeadLogDuration + options_.max_duration);
   world_.schedule(duration, lifetime_.bind([this, log_id, disks, fault] {

@@ -2,7 +2,7 @@
 
 Model-written. Found by a model that tested earlier suspicions. Line numbers are those of commit d791b1c.
 
-**Open.** Its expected failure is `tests/known_issues/known/commit_log_blocks_failover.py`. No fix has been merged.
+**Fixed** for volumes without a transaction in doubt, by [exclusion](../decisions/dead-commit-log.md). The rest of this note precedes that.
 
 **Promises:** B8, B11 (G18 admits it).
 

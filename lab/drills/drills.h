@@ -40,6 +40,7 @@ DrillDefinition define_slow_disk_drill();
 DrillDefinition define_slow_node_drill();
 DrillDefinition define_sick_site_drill();
 DrillDefinition define_silent_loss_drill();
+DrillDefinition define_second_failure_drill();
 
 void add_drill_command(CLI::App& app);
 void add_demo_command(CLI::App& app);

@@ -57,6 +57,7 @@ bool is_working_copy(const ClusterMap& map, const wire::VolumeInfo& volume, cons
 void VolumeHost::attach_disk(LocalDisk disk, std::vector<StoredVolume> volumes) {
   context_.leases.enable_grants();
   disks_.emplace(disk.id, disk);
+  retained_logs_.remove_disk(disk.id);
   const Time now = context_.runtime.now();
   std::map<VolumeId, Time> return_times = std::exchange(full_disk_return_times_[disk.id], {});
   for (const StoredVolume& stored : volumes) {
@@ -83,7 +84,9 @@ void VolumeHost::detach_disk(DiskId disk) {
   }
   for (auto entry = all_copies_.begin(); entry != all_copies_.end();) {
     const auto [volume, copy_disk] = (entry++)->first;
-    if (copy_disk == disk) remove_copy(volume, disk);
+    if (copy_disk != disk) continue;
+    retained_logs_.add_copy(find_copy(volume, disk)->get_replication().get_replica());
+    remove_copy(volume, disk);
   }
 }
 
@@ -156,6 +159,7 @@ bool VolumeHost::apply_map(const wire::MapUpdate& update) {
                           volume.history().rbegin()->owner() != 0 &&
                           context_.map.get_disk(volume.history().rbegin()->owner()).node() == context_.node;
   }
+  retained_logs_.apply_map();
   schedule_lease_release();
   return has_lost_ownership;
 }
@@ -246,6 +250,8 @@ void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
     case wire::PeerMessage::kSeal:
       if (auto* copy = find_copy(message.seal().volume(), message.seal().disk())) {
         copy->get_replication().handle_seal(sender, message.seal());
+      } else {
+        retained_logs_.handle_seal(sender, message.seal());
       }
       return;
     case wire::PeerMessage::kSealReply:
@@ -254,13 +260,7 @@ void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
       }
       return;
     case wire::PeerMessage::kFetch:
-      if (auto* copy = find_copy(message.fetch().volume(), message.fetch().source_disk())) {
-        copy->get_replication().handle_fetch(sender, message.fetch());
-      } else {
-        context_.transport.send(sender, Lane::kData,
-                                make_fetch_reply(message.fetch(), wire::FetchReply::STATUS_UNAVAILABLE));
-      }
-      return;
+      return handle_fetch(sender, message.fetch());
     case wire::PeerMessage::kFetchReply:
       if (auto* copy = find_copy(message.fetch_reply().volume(), message.fetch_reply().target_disk())) {
         copy->get_replication().handle_fetch_reply(*message.mutable_fetch_reply());
@@ -285,6 +285,15 @@ void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
       if (auto* owner = activate_owner(get_addressed_volume(message)))
         owner->handle_owner_message(sender, message);
   }
+}
+
+void VolumeHost::handle_fetch(NodeId sender, const wire::Fetch& fetch) {
+  HostedVolume* copy = find_copy(fetch.volume(), fetch.source_disk());
+  if (retained_logs_.try_handle_fetch(sender, fetch,
+                                      copy == nullptr ? nullptr : &copy->get_replication().get_replica()))
+    return;
+  if (copy != nullptr) return copy->get_replication().handle_fetch(sender, fetch);
+  context_.transport.send(sender, Lane::kData, make_fetch_reply(fetch, wire::FetchReply::STATUS_UNAVAILABLE));
 }
 
 void VolumeHost::handle_scan_read(NodeId sender, const wire::ScanRead& read) {
@@ -390,6 +399,7 @@ void VolumeHost::fill_report(wire::NodeReport& report) {
     blocked.set_id(get_volume(*copy));
     blocked.set_transaction_count(blocked_count);
   }
+  retained_logs_.fill_report(report);
   if (services_.dead_logs.get_dead_logs().empty()) return;
   for (const auto& [key, copy] : all_copies_) {
     if (HostedRecordVolume* records = as_record_volume(key.first, copy.get()))

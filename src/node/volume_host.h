@@ -6,6 +6,7 @@
 #include "node/disk_set.h"
 #include "node/hosted_commit_log.h"
 #include "node/hosted_record_volume.h"
+#include "node/retained_logs.h"
 #include "node/tick_schedule.h"
 #include "scan/owner_scan_server.h"
 
@@ -68,6 +69,7 @@ class VolumeHost final : public DiskSet::Listener {
   void sweep_copies();
   void report_copy_if_waiting(HostedVolume& copy, wire::NodeReport& report) const;
   void fill_inventory(DiskId disk, wire::DiskInventory& inventory);
+  void handle_fetch(NodeId sender, const wire::Fetch& fetch);
   void handle_scan_read(NodeId sender, const wire::ScanRead& read);
 
   const NodeContext& context_;
@@ -88,6 +90,7 @@ class VolumeHost final : public DiskSet::Listener {
   // Stored volumes that a forced recovery has dropped from the map. Their data stays until a map outline
   // restores them, or a new volume with the same id gets a copy on that disk.
   std::map<DiskId, std::map<VolumeId, StoredVolume>> unknown_volumes_;
+  RetainedLogs retained_logs_{context_};
   TickSchedule ticks_;
   // Volumes that this node owns and may not serve yet.
   std::set<VolumeId> new_owners_;

@@ -47,13 +47,18 @@ void FetchServer::tick() {
 
 void FetchServer::send_reply(NodeId requester, const wire::Fetch& fetch, wire::PeerMessage reply) {
   active_reads_.erase(fetch.fetch_id());
+  send_fetch_reply(context_, requester, fetch, std::move(reply));
+}
+
+void send_fetch_reply(const NodeContext& context, NodeId requester, const wire::Fetch& fetch,
+                      wire::PeerMessage reply) {
   if (reply.fetch_reply().status() != wire::FetchReply::STATUS_OK) {
-    context_.transport.send(requester, Lane::kData, make_fetch_reply(fetch, reply.fetch_reply().status()));
-  } else if (fetch.is_urgent() && (!context_.map.are_in_different_sites(context_.node, requester) ||
+    context.transport.send(requester, Lane::kData, make_fetch_reply(fetch, reply.fetch_reply().status()));
+  } else if (fetch.is_urgent() && (!context.map.are_in_different_sites(context.node, requester) ||
                                    reply.ByteSizeLong() <= kMaxUnpacedReplyBytes)) {
-    context_.transport.send(requester, Lane::kBulk, std::move(reply));
+    context.transport.send(requester, Lane::kBulk, std::move(reply));
   } else {
-    context_.pacer.send_reply(requester, fetch, std::move(reply));
+    context.pacer.send_reply(requester, fetch, std::move(reply));
   }
 }
 

@@ -37,6 +37,9 @@ class FetchServer {
 
 // A reply to `fetch` that holds no data.
 wire::PeerMessage make_fetch_reply(const wire::Fetch& fetch, wire::FetchReply::Status status);
+// Sends the reply to `fetch` at the pace that its urgency allows.
+void send_fetch_reply(const NodeContext& context, NodeId requester, const wire::Fetch& fetch,
+                      wire::PeerMessage reply);
 // The fields of `reply` that name its fetch.
 wire::FetchReply copy_reply_head(const wire::FetchReply& reply);
 

@@ -328,6 +328,11 @@ bool GapFetcher::store_state(wire::FetchReply& reply) {
   cursor_.starts_new_snapshot = false;
   chunk_position_.reset();
   replica_.start_staging(reply);
+  // A commit log has no cells, and its source may have no disk to export them from (L18).
+  if (is_commit_log(replica_.get_volume())) {
+    cursor_ = {};
+    replica_.finish_staging();
+  }
   context_.runtime.post(lifetime_.bind([this] { handle_success(); }));
   return true;
 }

@@ -22,6 +22,8 @@ class LastDomainTest : public ScenarioTest {
 
   void replace_last_disk() {
     get_cluster().get_disk(survivor).fail();
+    // Its node would otherwise answer the recovery from memory (L18).
+    restart({survivor});
     run_for(1s);
     for (const DiskId disk : list_other_nodes(survivor)) get_cluster().get_disk(disk).heal();
     run_for(10s);

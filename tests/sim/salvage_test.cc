@@ -345,16 +345,16 @@ TEST_P(UndeliveredRecordTest, SalvageAppliesRecordsThatStayUndeliveredThroughThe
 }
 
 // North's commit logs have the state of their snapshots, and never finish them.
-TEST_P(UndeliveredRecordTest, SalvageAppliesRecordsThatOnlyAnUnfinishedSnapshotOfACommitLogHolds) {
+TEST_P(UndeliveredRecordTest, SalvageAppliesRecordsThatOnlyASnapshotOfACommitLogHolds) {
   write_keys("before", 0);
   world.run_for(300ms);
   for (const NodeId node : cluster.list_nodes(kNorth)) cluster.cut_power(node);
   write_keys("gap", kKeyCount * 3 / 4);
-  std::set<VolumeId> stopped_logs;
+  std::set<VolumeId> copied_logs;
   const FaultId fetches = drop_messages([&](const wire::PeerMessage& message) {
     const wire::Fetch& fetch = message.fetch();
     if (!is_commit_log(fetch.volume())) return message.has_fetch();
-    if (!fetch.snapshot().needs_state()) stopped_logs.insert(fetch.volume());
+    if (fetch.snapshot().needs_state()) copied_logs.insert(fetch.volume());
     return !fetch.snapshot().needs_state();
   });
   v1::CommitRequest staged;
@@ -362,7 +362,7 @@ TEST_P(UndeliveredRecordTest, SalvageAppliesRecordsThatOnlyAnUnfinishedSnapshotO
   add_put(staged, "south/01", "staged");
   commit_undelivered(staged);
   for (const NodeId node : cluster.list_nodes(kNorth)) cluster.start(node);
-  wait_until([&] { return stopped_logs.size() == cluster.get_map().get_commit_logs().size(); });
+  wait_until([&] { return copied_logs.size() == cluster.get_map().get_commit_logs().size(); });
   world.run_for(3s);
   ASSERT_NO_FATAL_FAILURE(lose_south(fetches));
   EXPECT_EQ(read_value("south/01").text(), "staged");

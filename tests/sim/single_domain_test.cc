@@ -25,6 +25,12 @@ class SingleDomainTest : public ScenarioTest {
     run_for(3s);
   }
 
+  // Without the restart, its node would answer a recovery from memory (L18).
+  void lose_last_disk(DiskId survivor) {
+    get_cluster().get_disk(survivor).fail();
+    restart({survivor});
+  }
+
   void record_restore(Timestamp begin_version, Timestamp end_version) {
     Client& admin = get_cluster().add_client(kNorth);
     const auto change_map = [&](const char* method, const google::protobuf::Message& request) {
@@ -167,7 +173,7 @@ TEST_F(SingleDomainTest, L17ReturningDisksDiscardARecordThatTheLastCopyLacked) {
   const v1::ScanResponse snapshot = open_partitions().value();
   const std::set<Timestamp> versions = read_versions(snapshot);
 
-  get_cluster().get_disk(survivor_).fail();
+  lose_last_disk(survivor_);
   run_for(2s);
   get_network().remove_fault(fault);
   for (const DiskId disk : list_other_nodes(survivor_)) get_cluster().get_disk(disk).heal();
@@ -199,7 +205,7 @@ TEST_F(SingleDomainTest, L17RecoveredAddDoesNotLandBelowAVersionThatWasRead) {
   ASSERT_FALSE(wait_for_commit(unacknowledged));
   const Result<v1::Record> before = get_scenario().get(key);
 
-  get_cluster().get_disk(survivor_).fail();
+  lose_last_disk(survivor_);
   run_for(2s);
   get_network().remove_fault(reports);
   get_network().remove_fault(appends);
@@ -240,7 +246,7 @@ TEST_F(SingleDomainTest, L17SalvageDiscardsARecordThatTheLastCopyLacked) {
   ASSERT_FALSE(wait_for_commit(unacknowledged));
   ASSERT_TRUE(open_partitions());
 
-  get_cluster().get_disk(survivor_).fail();
+  lose_last_disk(survivor_);
   run_for(2s);
   get_network().remove_fault(fault);
   end_without_recovery();
@@ -453,7 +459,7 @@ TEST_P(SingleDomainLoadTest, NoAnswerIsWrongIfTheLastCopyRestartsAndFails) {
   restart({survivor});
   run_for(8s);
   EXPECT_TRUE(is_in_sync(survivor));
-  get_cluster().get_disk(survivor).fail();
+  lose_last_disk(survivor);
   run_for(1s);
   for (const DiskId disk : list_other_nodes(survivor)) get_cluster().get_disk(disk).heal();
   // If the disks were evicted one by one, the last of them cannot vouch for a volume until the survivor is
