@@ -81,6 +81,7 @@ class MemberSelector {
     if (count_domains() < 2 && !add_second_domain(RequiredRoom::kCopy) &&
         !add_second_domain(RequiredRoom::kLog))
       add_second_domain(RequiredRoom::kNone);
+    if (!is_settled) keep_equally_slow_copies();
     if (!is_log()) set_log_only_flags();
     return {std::move(members_), lacks_room_, shed_disk};
   }
@@ -279,25 +280,28 @@ class MemberSelector {
 
   // When all disks are slow, each is evicted in turn for a moment. A volume that dropped them at once would
   // get no faster, and would lose its copies sooner than it regains them.
-  [[nodiscard]] bool is_eviction_useless(DiskId disk, uint64_t member_latency_us) const {
-    const DiskView& view = get_view(disk);
-    const bool is_delayed =
-        view.is_evicted_for_delay || (view.is_slow && view.condition == DiskCondition::kSuspect);
-    return is_delayed && !context_.view.is_site_lost[get_slot(disk).site] && view.report != nullptr &&
-           std::max(view.report->stall_us(), view.report->sync_latency_us()) <
-               kComparableDelayFactor * member_latency_us;
-  }
-
-  // Keeps in-sync members beyond the target, and suspect disks if they hold the only full copies.
-  void keep_full_copies() {
+  void keep_equally_slow_copies() {
     uint32_t member_latency_us = 0;
     for (const Copy& member : members_) {
       if (const wire::DiskReport* report = get_view(member.disk).report)
         member_latency_us = std::max(member_latency_us, report->sync_latency_us());
     }
     for (const Copy& copy : copies_) {
-      if (copy.is_in_sync && !contains_disk(members_, copy.disk) &&
-          (is_in_service(copy.disk) || is_eviction_useless(copy.disk, member_latency_us)))
+      const DiskView& view = get_view(copy.disk);
+      const bool is_delayed =
+          view.is_evicted_for_delay || (view.is_slow && view.condition == DiskCondition::kSuspect);
+      if (copy.is_in_sync && is_delayed && !contains_disk(members_, copy.disk) &&
+          !context_.view.is_site_lost[get_slot(copy.disk).site] && view.report != nullptr &&
+          std::max(view.report->stall_us(), view.report->sync_latency_us()) <
+              kComparableDelayFactor * member_latency_us)
+        members_.push_back(copy);
+    }
+  }
+
+  // Keeps in-sync members beyond the target, and suspect disks if they hold the only full copies.
+  void keep_full_copies() {
+    for (const Copy& copy : copies_) {
+      if (copy.is_in_sync && is_in_service(copy.disk) && !contains_disk(members_, copy.disk))
         members_.push_back(copy);
     }
     if (service_ != DiskCondition::kUp || std::ranges::any_of(members_, &Copy::is_in_sync)) return;

@@ -416,6 +416,13 @@ class DelayedAttachmentTest : public UndetectedHangTest {
 };
 
 TEST_P(DelayedAttachmentTest, CopyIsRetained) {
+  // If one member is evicted before the other, the disk would otherwise replace it.
+  v1::SetDrainingRequest request;
+  request.set_disk(get_cluster().get_map().get_disk(former_member_).name());
+  request.set_is_draining(true);
+  ASSERT_TRUE(get_scenario().wait_for_call<v1::ChangeResponse>([&](auto done) {
+    get_cluster().add_client(kNorth).call_admin<v1::ChangeResponse>("SetDraining", request, {}, done);
+  }));
   end_outage();
   attach_just_after_members_hang();
   expect_copy_is_deleted_only_after_members_resume();
