@@ -48,8 +48,9 @@ ValueLog::Batch& ValueLog::get_open_batch(VolumeId id) {
 }
 
 void ValueLog::append(VolumeId volume, std::vector<LogEntry> entries, Task on_synced) {
-  const bool has_values =
-      std::ranges::any_of(entries, [](const LogEntry& entry) { return may_have_values(*entry.payload); });
+  const bool has_values = std::ranges::any_of(entries, [](const LogEntry& entry) {
+    return may_have_values(*entry.payload) && decode_spanned_entry(*entry.payload);
+  });
   const bool was_waiting = is_waiting(volume);
   if (!has_values && !was_waiting) return log_.append(volume, std::move(entries), std::move(on_synced));
   Batch& batch = get_open_batch(volume);
