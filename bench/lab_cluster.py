@@ -75,7 +75,7 @@ def add_lab_options(parser: argparse.ArgumentParser, extra_lab_arguments: str = 
     )
 
 
-def start_lab(stack: ExitStack, programs: Path, data_directory: Path, lab_arguments: str) -> Lab:
+def start_lab(stack: ExitStack, programs: Path, data_directory: Path, lab_arguments: str, copy_count: int = 2) -> Lab:
     """Start a cluster with empty storage. Closing `stack` removes it."""
     cores = sorted(os.sched_getaffinity(0))
     environment = Environment(
@@ -84,7 +84,7 @@ def start_lab(stack: ExitStack, programs: Path, data_directory: Path, lab_argume
         server_cores=cores,
         link_cores=cores,
         link_rtt_ms=0,
-        copy_count=2,
+        copy_count=copy_count,
         lab_arguments=shlex.split(lab_arguments),
         wal_segment_count=0,
     )

@@ -105,13 +105,16 @@ def main() -> None:
     add_option("--paths", nargs="+", choices=names, default=default_names, metavar="PATH", help=f"any of {names}")
     add_option("--codecs", nargs="+", choices=codecs, default=codecs, help="the encodings of the calls")
     add_option("--rounds", type=int, default=3, help="runs of each version, each on a new cluster")
+    add_option("--copies", type=int, choices=[2, 4], default=2, help="of each record, in both sites together")
     add_lab_options(parser)
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     for round_number in range(1, 1 + arguments.rounds):
         for programs in arguments.bin:
             with ExitStack() as stack:
-                lab = start_lab(stack, programs.resolve(), arguments.data_directory, arguments.lab_arguments)
+                lab = start_lab(
+                    stack, programs.resolve(), arguments.data_directory, arguments.lab_arguments, arguments.copies
+                )
                 for label, figures in measure_paths(lab, arguments.paths, arguments.codecs):
                     print(f"{programs} {label} round={round_number} {format_figures(figures)}", flush=True)
 
