@@ -22,11 +22,11 @@ The shares are of all the storage machines' CPU time, until 90% had finished. *S
 | Phase | Took | Limit | 50%; 90%; all finished, s | p50 / p99, ms: transaction; lookup | Computing; sending; disk; waiting, % | Why the last were last |
 |---|---|---|---|---|---|---|
 | Store 96 GB of photos | 145 s | 38 s (a) | 140; 143; 145 | | 6; 32; 10; 47 + 5 | No tail. The last three lost 10 to 20% to the hypervisor. |
-| Healthy | 25 ms | 10 ms (b) | | 25 / 175; 5.3 / 60 | 6; 23; 4; 60 + 8 | A slower machine: 54% withheld |
-| Failover | 0.79 s | 0.42 s (c) | 0.78; 0.79; 0.79 | 24 / 645; 7.0 / 580 | 8; 22; 4; 59 + 7 | No tail: all wait for the lease and the map |
-| South alone | 23 ms | 9 ms (b) | | 23 / 97; 6.9 / 33 | 7; 24; 5; 57 + 8 | A slower machine: 22% withheld |
-| Rebuild 99 GB, twice over | 136 s | 79 s (d) | 93; 102; 136 | 33 / 210; 6.5 / 70 | 6; 32; 9; 46 + 7 | A fault: one node's disks were held down for 46 s |
-| 2,000 tx/s, owners at both sites | 28 ms | 12.5 ms (b) | | 28 / 100 | 5; 22; 4; 62 + 8 | A slower machine: 61% withheld |
+| Healthy | 25 ms | 10 ms (b) | | 25 / 175; 5.3 / 61 | 6; 23; 4; 60 + 8 | A slower machine: 54% withheld |
+| Failover | 0.79 s | 0.42 s (c) | 0.78; 0.79; 0.79 | 24 / 644; 7.0 / 582 | 8; 22; 4; 59 + 7 | No tail: all wait for the lease and the map |
+| South alone | 23 ms | 9 ms (b) | | 23 / 98; 6.9 / 32 | 7; 24; 5; 57 + 8 | A slower machine: 22% withheld |
+| Rebuild 99 GB, twice over | 136 s | 79 s (d) | 93; 102; 136 | 33 / 210; 6.5 / 71 | 6; 32; 9; 46 + 7 | A fault: one node's disks were held down for 46 s |
+| 2,000 tx/s, owners at both sites | 28 ms | 12.5 ms (b) | | 28 / 99 | 5; 22; 4; 62 + 8 | A slower machine: 61% withheld |
 | 20,000 tx/s | 73 ms | 12.5 ms | | 73 / 244 | 10; 39; 7; 37 + 6 | Slower machines, with loops 87 to 95% awake |
 | Highest rate | 29,200 of 30,000 tx/s; 40,000 of 60,000 | 600,000 (e) | | 136 / 437 | 12; 38; 7; 35 + 8 | The median loop is 89% awake, the last 98% |
 | 20,000 lookups/s and 2,000 tx/s | 5.3 ms | 3.6 ms (f) | | 27 / 75; 5.3 / 24 | 6; 23; 4; 62 + 5 | Slower machines: 18 to 35% withheld |
@@ -55,7 +55,7 @@ How the limits were counted:
 2. **At the registry's load the machines wait, for round trips in sequence.** The read of three keys takes two (8.7 ms), because one node forwards it to the other owners. The commit takes three and a sync (18 ms). The loop's queue (0.5 ms) and the sync (0.8 ms) hardly matter.
    p99 is set by single slow machines, since a transaction touches about ten. One with 61% of its time withheld answered in 35 ms against 10, and was not bypassed.
 3. **Working disks are evicted, and that made the rebuild's tail.** 31 events declared 90 disks hung or slow, and most were up again within the second. At 40,000 tx/s, one node had 13 such evictions with its device under 25% busy and its loop 98% awake.
-   In the rebuild the link was full until 84 s. Then one node's syncs took 34 ms, and its disks were held down for 16 s, evicted again, and held for 30 s more. Its last 0.3 GB were not placed elsewhere, and took 4 s once it was up.
+   In the rebuild the link was full until 84 s. Then one node's syncs took 34 ms, and its disks were held down for 16 s, evicted again at 62 ms, and held for 30 s more. Its last 0.3 GB were not placed elsewhere, and took 4 s once it was up.
 4. **A photo costs 7.6 times its size in network traffic and 14 times in writes,** against 4 for each.
 
 ## The outcome key's own gain
