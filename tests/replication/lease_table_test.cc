@@ -67,6 +67,16 @@ TEST_F(LeaseTableTest, AnotherProcessOfTheNodeDoesNotReleaseIt) {
   EXPECT_TRUE(leases.are_former_leases_released(volume));
 }
 
+TEST_F(LeaseTableTest, RoundTripOmitsTheCoalescingDelay) {
+  wire::Heartbeat echo;
+  echo.set_echoed_process_id(leases.get_process_id());
+  echo.set_echoed_send_time((runtime.now() - 30ms).count());
+  echo.set_echo_delay_us(20'000);
+  echo.set_coalescing_delay_us(7000);
+  leases.handle_heartbeat(2, echo);
+  EXPECT_EQ(leases.get_round_trip_time(2), 3ms);
+}
+
 TEST_F(LeaseTableTest, PeerWhoseLeasesKeepArrivingExpiredIsUnreachable) {
   timing.suspicion_timeout = 1s;
   LeaseTable& table = leases;
