@@ -14,5 +14,5 @@ pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
 # Sanitizers replace the allocator themselves.
 add_library(twinstore_allocator INTERFACE)
 if(NOT TWINSTORE_SANITIZERS)
-  target_link_libraries(twinstore_allocator INTERFACE PkgConfig::jemalloc uring)
+  target_link_libraries(twinstore_allocator INTERFACE PkgConfig::jemalloc)
 endif()

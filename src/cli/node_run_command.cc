@@ -1,8 +1,5 @@
-#include <liburing.h>
 #include <spdlog/spdlog.h>
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
 #include <csignal>
 
 #include "cli/command.h"
@@ -16,7 +13,6 @@
 #include "node/node.h"
 #include "node/node_memory.h"
 #include "storage/directory_opener.h"
-#include "storage/segment_writer.h"
 
 namespace twinstore {
 namespace {
@@ -106,34 +102,6 @@ Result<int> run_node(const NodeArguments& arguments) {
   const auto host = ProcessHost::start(*config);
   if (!host) return tl::unexpected(host.error());
   EventLoop& loop = (*host)->get_loop();
-
-  // Prototype: TWINSTORE_RING is "inline" or "async". It bypasses the I/O scheduler and fault injection.
-  io_uring ring{};
-  TWINSTORE_CHECK(io_uring_queue_init(64, &ring, IORING_SETUP_COOP_TASKRUN) == 0);
-  boost::asio::posix::stream_descriptor ring_descriptor(loop.get_io_context(), dup(ring.ring_fd));
-  std::function<void()> wait_for_completions = [&] {
-    ring_descriptor.async_wait(boost::asio::posix::descriptor_base::wait_read, [&](const auto& error) {
-      if (error) return;
-      for (io_uring_cqe* completion = nullptr; io_uring_peek_cqe(&ring, &completion) == 0;) {
-        TWINSTORE_CHECK(completion->res > 0);
-        const std::unique_ptr<Task> done(static_cast<Task*>(io_uring_cqe_get_data(completion)));
-        io_uring_cqe_seen(&ring, completion);
-        loop.post_input(std::move(*done));
-      }
-      wait_for_completions();
-    });
-  };
-  wait_for_completions();
-  if (const char* ring_mode = getenv("TWINSTORE_RING")) {
-    submit_ring_write = [&, is_async = ring_mode[0] == 'a'](int descriptor, uint64_t offset,
-                                                            std::string_view data, Task done) {
-      io_uring_sqe* request = io_uring_get_sqe(&ring);
-      io_uring_prep_write(request, descriptor, data.data(), data.size(), offset);
-      if (is_async) request->flags |= IOSQE_ASYNC;
-      io_uring_sqe_set_data(request, new Task(std::move(done)));
-      io_uring_submit(&ring);
-    };
-  }
 
   StorageOptions storage_options = make_storage_options(*config, *spec, *mode);
   storage_options.enable_fault_injection = arguments.enable_fault_injection;

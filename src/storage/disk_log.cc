@@ -157,26 +157,6 @@ void DiskLog::start_write() {
   const auto shared = std::make_shared<std::pair<LogFrame, std::vector<Payload>>>(
       LogFrame{.sequence = catalog_.sequence + 1, .records = std::move(frame_group.records)},
       std::move(frame_group.payloads));
-  auto handle_write = [this, shared, callbacks = std::move(frame_group.callbacks)](FrameWrite write) mutable {
-    LogFrame& frame = shared->first;
-    frame.end_offset = write.end_offset;
-    catalog_.apply_frame(writer_->get_id(), frame);
-    for (const LogRecord& record : frame.records) {
-      if (record.type == RecordType::kRemoval) pending_removals_.extract(record.volume);
-    }
-    sync_latency_ += (write.latency - sync_latency_) / kAverageDivisor;
-    sync_bytes_ += (static_cast<double>(align_up(writing_bytes_)) - sync_bytes_) / kAverageDivisor;
-    sync_queue_length_ += (static_cast<double>(write.queue_length) - sync_queue_length_) / kAverageDivisor;
-    finish_write(std::move(callbacks));
-  };
-  if (submit_ring_write) {
-    std::ignore = progress_->run_operation(last_write_start_, [] { return Result<>(); });
-    return writer_->submit_frame(
-        shared->first.sequence, shared->first.records,
-        [handle_write = std::move(handle_write), start = SteadyClock::now()](uint64_t end_offset) mutable {
-          handle_write(FrameWrite{end_offset, SteadyClock::now() - start, 0});
-        });
-  }
   executor_.execute(
       write_queue_, WorkClass::kCounter,
       [writer = writer_, shared, &disk = disk_, progress = progress_, time = last_write_start_] {
@@ -189,7 +169,19 @@ void DiskLog::start_write() {
               return FrameWrite{end_offset, SteadyClock::now() - start, queue_length};
             });
       },
-      std::move(handle_write));
+      [this, shared, callbacks = std::move(frame_group.callbacks)](FrameWrite write) mutable {
+        LogFrame& frame = shared->first;
+        frame.end_offset = write.end_offset;
+        catalog_.apply_frame(writer_->get_id(), frame);
+        for (const LogRecord& record : frame.records) {
+          if (record.type == RecordType::kRemoval) pending_removals_.extract(record.volume);
+        }
+        sync_latency_ += (write.latency - sync_latency_) / kAverageDivisor;
+        sync_bytes_ += (static_cast<double>(align_up(writing_bytes_)) - sync_bytes_) / kAverageDivisor;
+        sync_queue_length_ +=
+            (static_cast<double>(write.queue_length) - sync_queue_length_) / kAverageDivisor;
+        finish_write(std::move(callbacks));
+      });
 }
 
 void DiskLog::finish_write(std::vector<Task> callbacks) {

@@ -1,7 +1,5 @@
 #include "storage/segment_writer.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 #include <random>
 
@@ -66,8 +64,6 @@ Result<std::shared_ptr<SegmentWriter>> SegmentWriter::open(Disk& disk, SegmentId
   writer->id_ = segment;
   writer->initial_size_ = (*file)->get_size();
   writer->file_ = std::move(*file);
-  if (submit_ring_write)
-    writer->ring_descriptor_ = ::open(writer->file_->get_path().c_str(), O_RDWR | O_DIRECT | O_DSYNC);
   writer->salt_ = *salt;
   writer->end_offset_ = end_offset;
   writer->tail_ = std::move(*tail);
@@ -105,19 +101,6 @@ Result<bool> SegmentWriter::seal(Disk& disk) const {
 
 uint64_t SegmentWriter::get_frame_limit() const {
   return initial_size_ - std::min(initial_size_, get_segment_index_size(initial_size_ / kMinMeanExtentBytes));
-}
-
-void SegmentWriter::submit_frame(uint64_t sequence, std::span<const LogRecord> records,
-                                 std::function<void(uint64_t)> done) {
-  const size_t used_size = tail_.size() + get_frame_size(records);
-  const auto buffer = std::make_shared<AlignedBuffer>(used_size);
-  encode_frame(std::ranges::copy(tail_, buffer->data()).out, salt_, end_offset_, sequence, records);
-  std::ranges::fill(buffer->get_span().subspan(used_size), 0);
-  const uint64_t offset = align_down(end_offset_);
-  end_offset_ = offset + used_size;
-  tail_.assign(buffer->data() + align_down(used_size), used_size % kBlockBytes);
-  submit_ring_write(ring_descriptor_, offset, {buffer->data(), buffer->size()},
-                    [buffer, end_offset = end_offset_, done = std::move(done)] { done(end_offset); });
 }
 
 Result<> SegmentWriter::write_sync_mark(uint64_t sequence) {

@@ -8,10 +8,6 @@ namespace twinstore {
 inline constexpr uint64_t kMinSegmentBytes = uint64_t{256} << 10;
 inline constexpr uint64_t kMaxSegmentBytes = uint64_t{32} << 20;
 
-// Prototype. Starts a write through io_uring, and calls `done` on the event loop.
-inline std::function<void(int descriptor, uint64_t offset, std::string_view data, Task done)>
-    submit_ring_write;
-
 // Appends frames to one segment. All methods block; use it from one thread at a time.
 class SegmentWriter {
  public:
@@ -26,8 +22,6 @@ class SegmentWriter {
 
   // Writes and syncs one frame, growing the file if necessary. Returns the frame's end offset.
   Result<uint64_t> write_frame(uint64_t sequence, std::span<const LogRecord> records);
-  void submit_frame(uint64_t sequence, std::span<const LogRecord> records,
-                    std::function<void(uint64_t)> done);
   // Lets recovery tell damage to frames up to `sequence` from a torn tail.
   Result<> write_sync_mark(uint64_t sequence);
   // Reads one block from the device.
@@ -54,7 +48,6 @@ class SegmentWriter {
   // Absent if the segment had frames when it was opened, or has so many extents that it is certainly
   // fragmented.
   std::optional<std::vector<LogExtent>> extents_;
-  int ring_descriptor_ = -1;
 };
 
 }  // namespace twinstore
