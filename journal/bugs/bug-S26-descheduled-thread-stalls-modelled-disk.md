@@ -16,7 +16,7 @@ The traced verdicts came from the stall of the log, not from the rule for hung r
 **Rejected.** Excusing the operations that a disk finishes during a stall: the trace showed at most 11.
 
 **Tests.** `DescheduledBackgroundThreadDoesNotOccupySerialDevice` fails without the fix. `HardDiskServesConcurrentOperationsSerially` checks that the model is still serial.
-`WriteThatWaitsForAThreadIsExpectedToCountAsAStallOfTheDisk` is the expected failure for what remains: a disk that was given no operation reports a stall.
+A write that waits for its thread [no longer counts](../decisions/log-writes.md#a-busy-loop-looked-like-hung-disks) for the first second; a thread that loses its CPU during the write still does.
 
 **Rerun.** Two clusters shared three CPUs at a load average of up to 120. The old build had 83 events of hung disks, and the new one 3.
 Those three were not explained; a log thread that itself gets no CPU for 200 ms still looks like a hung disk.

@@ -49,3 +49,20 @@ lane) dials again. Silence is counted in ticks, so a paused process does not dro
 
 An HTTP call with a 2 KB body costs 21 to 27 µs for both ends with 32 connections, and 53 to 79 µs with 3,800. A
 connection end holds 35 to 38 KiB, measured after a burst of handshakes.
+
+## Readiness waits and buffers
+
+Six nodes at 5,000 tx/s; us per transaction in the event loops, from `perf`, in one or two runs each.
+
+| Change | Before | After | Note |
+|---|---|---|---|
+| Peers keep their buffers, and small writes share one for the ciphertext | jemalloc 71; 72 | 44; 44 | The 64 KiB read buffer exceeded the thread cache, so every read went to an arena. |
+| `tcache_gc_incr_bytes` of 4 MiB | jemalloc 44 | 37 to 39 | OpenSSL's two buffers per client request made jemalloc trim its caches every second request. |
+| `PolledSocket` instead of `async_wait()` | `epoll_ctl` 9, `epoll_wait` 27, Asio's handlers about 12 | 6, 33, about 5 | **Hardly a gain at this rate:** a wake-up finds few sockets ready, and the nested epoll instance costs two calls for each. It is what allows [coalescing](idle-cost.md). |
+| All three | Loops 744; 749 | 715; 722 | |
+
+Waiting on Asio's own edge-triggered registration would avoid the nesting. That needs its internals, and it misses a close that arrives with the last data, since Asio does not ask for `EPOLLRDHUP`.
+Testing `SSL_want_read()` instead of clearing the error queue was written and withdrawn: OpenSSL also sets that state after a fatal error in the handshake.
+
+What remains at 10,000 tx/s, of 419 us in the loops: `send` 70, `recv` 21, epoll 21, OpenSSL 55, and HTTP with authentication, validation and replies 30 for two calls, in which no function exceeds 1.5.
+AES-128-GCM was already preferred. Most of OpenSSL's time is version 3.0's parameter lookup for each record, which no option avoids. The C++ client's profile is as flat; its two timers per call were left.
