@@ -1,6 +1,8 @@
 #include "transaction/hybrid_clock.h"
 
-#include <vector>
+#include <absl/container/inlined_vector.h>
+
+#include <span>
 
 namespace twinstore {
 namespace {
@@ -12,6 +14,11 @@ constexpr int64_t kMaxDriftMicros = 10ms / 1us;
 // Unequal rates act on a correction for this long: while a heartbeat waits for its echo, until the next one
 // arrives, and again on its way through another node.
 constexpr int64_t kDriftPeriodMicros = 200ms / 1us;
+
+int64_t select_nth(std::span<int64_t> values, size_t index) {
+  std::ranges::nth_element(values, values.begin() + static_cast<ptrdiff_t>(index));
+  return values[index];
+}
 
 }  // namespace
 
@@ -57,17 +64,17 @@ void HybridClock::add_peer_clock(NodeId peer, const wire::Heartbeat& heartbeat,
   const Time now = runtime_.now();
   const auto compute_offset = [&](uint64_t micros) { return static_cast<int64_t>(micros) - now / 1us; };
   const int64_t own_offset = compute_offset(runtime_.get_wall_micros());
-  const int64_t min_offset = compute_offset(heartbeat.wall_micros() + heartbeat.coalescing_delay_us());
+  const int64_t min_offset = compute_offset(heartbeat.wall_micros()) + heartbeat.coalescing_delay_us();
   PeerClock& peer_clock = peer_clocks_[peer];
   peer_clock = {now, min_offset, min_offset + round_trip_time.value_or(0ns) / 1us, peer_clock.rate};
   if (round_trip_time) {
     peer_clock.rate.add_sample(heartbeat.process_id(), Time(static_cast<int64_t>(heartbeat.send_time())), now,
                                *round_trip_time + heartbeat.coalescing_delay_us() * 1us);
   }
-  std::erase_if(peer_clocks_,
-                [&](const auto& entry) { return now - entry.second.arrival_time > kPeerClockLifetime; });
-  std::vector<int64_t> min_offsets = {own_offset};
-  std::vector<int64_t> max_offsets = {own_offset};
+  absl::erase_if(peer_clocks_,
+                 [&](const auto& entry) { return now - entry.second.arrival_time > kPeerClockLifetime; });
+  absl::InlinedVector<int64_t, 64> min_offsets = {own_offset};
+  absl::InlinedVector<int64_t, 64> max_offsets = {own_offset};
   double min_rate = 0;
   double max_rate = 0;
   for (const auto& [id, clock] : peer_clocks_) {
@@ -77,18 +84,17 @@ void HybridClock::add_peer_clock(NodeId peer, const wire::Heartbeat& heartbeat,
     max_offsets.push_back(clock.max_offset_micros);
   }
   rate_spread_ = max_rate - min_rate;
-  std::ranges::sort(min_offsets);
-  std::ranges::sort(max_offsets);
   const size_t unknown_count =
       std::ranges::count_if(expected_peers_, [&](NodeId id) { return !peer_clocks_.contains(id); });
   const size_t upper_index = (min_offsets.size() + unknown_count) / 2;
   // Heartbeats only bound the median. Within the bounds, the latest time that a node already uses decides, so
   // two nodes differ by no more than the delay between them. A timestamp that is too low can still rise.
-  int64_t offset = std::max(median_offset_micros_.value_or(INT64_MIN), compute_offset(heartbeat.timestamp()));
+  int64_t offset = std::max(median_offset_micros_.value_or(INT64_MIN),
+                            compute_offset(heartbeat.timestamp()) + heartbeat.coalescing_delay_us());
   if (upper_index < min_offsets.size()) {
     const size_t lower_index = min_offsets.size() - 1 - upper_index;
-    if (own_offset <= max_offsets[lower_index]) offset = std::max(offset, own_offset);
-    offset = std::clamp(offset, min_offsets[lower_index], max_offsets[upper_index]);
+    if (own_offset <= select_nth(max_offsets, lower_index)) offset = std::max(offset, own_offset);
+    offset = std::clamp(offset, select_nth(min_offsets, lower_index), select_nth(max_offsets, upper_index));
   }
   const int64_t previous_offset = median_offset_micros_.value_or(offset);
   // Far below the timestamps, the median has no effect on them, and it varies with the round trip times.

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <algorithm>
-#include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "common/ids.h"
 #include "common/runtime.h"
@@ -27,7 +29,9 @@ class HybridClock {
   [[nodiscard]] Timestamp estimate_past_timestamp(Duration age) const;
   void observe(Timestamp timestamp);
   // The other nodes that the map shows as working. Until one's clock is known, it may be any time.
-  void set_expected_peers(std::set<NodeId> peers) { expected_peers_ = std::move(peers); }
+  void set_expected_peers(const std::set<NodeId>& peers) {
+    expected_peers_.assign(peers.begin(), peers.end());
+  }
   // Call with each heartbeat, and with its round trip time if it has one.
   void add_peer_clock(NodeId peer, const wire::Heartbeat& heartbeat, std::optional<Duration> round_trip_time);
   // Milliseconds since this clock or the median last jumped, rounded up; 0 if neither has.
@@ -58,8 +62,9 @@ class HybridClock {
   Timestamp latest_ = 0;
   // The highest difference between an observed timestamp and the slow ticks at that time.
   std::optional<int64_t> slow_offset_micros_;
-  std::set<NodeId> expected_peers_;
-  std::map<NodeId, PeerClock> peer_clocks_;
+  // Every heartbeat walks these two, so they are compact.
+  std::vector<NodeId> expected_peers_;
+  absl::btree_map<NodeId, PeerClock> peer_clocks_;
   std::optional<int64_t> median_offset_micros_;
   // By how much the fastest of the nodes' monotonic clocks is proven to outrun the slowest, as a fraction.
   double rate_spread_ = 0;
