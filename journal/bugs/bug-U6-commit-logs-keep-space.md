@@ -31,3 +31,5 @@ unless its unreleased records are larger than the entries since its last one. Th
 It costs more header writes while a log exceeds its retention, at most the bytes of the commit log itself.
 
 **Remains.** The log still holds the unreleased records, and what arrives during a flush. The script's limit of 12 MiB needs admission that depends on the log's size.
+
+**With staged values.** Photos no longer pass through `log/`, which peaked at 1 MiB, or 18 MiB together with `log-values/`. Commits of 25 values of 16 KB took it to 23 MiB, so the script now sends those.

@@ -18,7 +18,7 @@ With warm caches a message costs about 10. Each heartbeat woke its receiver, 1,1
 
 The delay would add about 10 ms to each round trip, by which slow nodes and the link's queue are judged. The kernel therefore timestamps each arrival, and the time from there until the poll *was due* is subtracted.
 A late poll still counts, so a blocked loop still looks slow. With 18 nodes and a link of 4 ms, nodes reported 0.4 to 0.8 ms inside a site and 4.4 to 4.6 ms across.
-Leases count from when a heartbeat is handled, as before, so for their safety this is only network delay.
+`HybridClock` adds the delay to the heartbeat's times, or nodes would agree only to within it. Leases count from when a heartbeat is handled, as before, so for their safety this is only network delay.
 
 ## Measurements
 
@@ -30,6 +30,7 @@ Leases count from when a heartbeat is handled, as before, so for their safety th
 | With the nested epoll instance and other changes | 3.22 | 54,200 | 0.15 | 0.37 | 0.26 | 4.00 |
 | Coalesced | 1.64 | 12,200 | 0.15 | 0.20 | 0.25 | 2.24 |
 
+`HybridClock` then lost its two sorts per heartbeat, an eighth of the profile. Beside busy compilers, that build took 2.54 and 2.51 cores, and 1212f66e between them 4.63.
 The cost is still quadratic, with a smaller factor.
 
 **Cost.** From 16 nodes on, a report, a lease's renewal or release, and a map that a node relays wait up to 10 ms. Maps from controllers do not.

@@ -1,6 +1,6 @@
-"""U6: during uploads, a disk's log exceeds its retention of 4 MiB by tens of MiB, which fills a small disk.
+"""U6: under large commits, a disk's log exceeds its retention of 4 MiB by tens of MiB, which fills a small disk.
 
-Eight clients overwrite photos. With --control the values have 1 KB.
+Eight clients overwrite 400 KB each, in values too small to be staged. With --control the commits have 1 KB.
 """
 
 import os
@@ -11,7 +11,8 @@ from lab_fixture import IS_CONTROL, Lab, make_put, run_script
 
 MAX_LOG_MIB = 12
 WRITER_COUNT = 8
-PHOTO_BYTES = 400_000
+VALUE_COUNT = 25
+VALUE_BYTES = 40 if IS_CONTROL else 16_000
 DURATION_S = 15
 
 
@@ -30,11 +31,12 @@ def run_scenario() -> bool:
     ):
         deadline = time.monotonic() + DURATION_S
 
-        def overwrite_photo(index: int) -> None:
+        def overwrite_values(index: int) -> None:
             while time.monotonic() < deadline:
-                lab.commit_mutations(make_put(f"north/{index}", os.urandom(1000 if IS_CONTROL else PHOTO_BYTES)))
+                keys = [f"north/{index}/{number}" for number in range(VALUE_COUNT)]
+                lab.commit_mutations(*(make_put(key, os.urandom(VALUE_BYTES)) for key in keys))
 
-        results = executor.map(overwrite_photo, range(WRITER_COUNT))
+        results = executor.map(overwrite_values, range(WRITER_COUNT))
         peak_bytes = 0
         while time.monotonic() < deadline:
             peak_bytes = max(peak_bytes, measure_log_bytes(lab))
