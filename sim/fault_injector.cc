@@ -239,11 +239,12 @@ void FaultInjector::degrade_network() {
 
 void FaultInjector::delay_message_kind() {
   using Message = wire::PeerMessage;
-  const Message::KindCase kind = random_.choose(
-      {Message::kAppend, Message::kAppendAck, Message::kHeartbeat, Message::kLock, Message::kVote,
-       Message::kDecision, Message::kMapUpdate, Message::kMapUpdate, Message::kNodeReport,
-       Message::kSealReply, Message::kFetchReply, Message::kApplied, Message::kHolderNotice,
-       Message::kBarrierRequest, Message::kBarrierReply, Message::kForwardedCommit, Message::kCommitResult});
+  const Message::KindCase kind =
+      random_.choose({Message::kAppend, Message::kAppendAck, Message::kHeartbeat, Message::kLock,
+                      Message::kVote, Message::kDecision, Message::kMapUpdate, Message::kMapUpdate,
+                      Message::kNodeReport, Message::kSealReply, Message::kFetchReply, Message::kApplied,
+                      Message::kHolderNotice, Message::kBarrierRequest, Message::kBarrierReply,
+                      Message::kForwardedCommit, Message::kCommitResult, Message::kPendingResult});
   NetworkFault fault = draw_network_scope();
   fault.selector = [kind](const Message& message) { return message.kind_case() == kind; };
   fault.is_buffering = random_.draw_chance(0.7);

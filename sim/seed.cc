@@ -146,6 +146,8 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
     options.commit_limits.min_staged_bytes = random.choose<size_t>({2, 2, 1000});
     options.commit_limits.max_unpaced_bytes = random.choose<size_t>({0, 8, SIZE_MAX});
   }
+  // As on busy nodes.
+  if (seed % 4 == 3) options.commit_limits.max_partner_bytes = 0;
   Scenario scenario(options);
   Cluster& cluster = scenario.get_cluster();
   World& world = scenario.get_world();

@@ -29,6 +29,9 @@ struct CommitLimits {
   size_t min_staged_bytes = 32 << 10;
   // The staged values of a request up to this size travel to the members with their entries.
   size_t max_unpaced_bytes = 256 << 10;
+
+  // A larger transaction is not sent to a partner, since more of its values would cross the link.
+  size_t max_partner_bytes = 64 << 10;
 };
 
 }  // namespace twinstore

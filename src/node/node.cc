@@ -212,6 +212,11 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
       return statistics_.handle_request(sender, message.statistics_request());
     case wire::PeerMessage::kStatisticsReply:
       return statistics_.handle_reply(sender, message.statistics_reply());
+    case wire::PeerMessage::kPendingResult:
+      return commits_.handle_pending_result(*message.mutable_pending_result());
+    case wire::PeerMessage::kAppendAck:
+      if (message.append_ack().is_for_observer()) return commits_.handle_ack(message.append_ack());
+      return volumes_.handle_message(sender, message);
     case wire::PeerMessage::kCommitResult:
       return commits_.handle_result(*message.mutable_commit_result());
     case wire::PeerMessage::kValueFragment:

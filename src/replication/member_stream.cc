@@ -1,6 +1,7 @@
 #include "replication/member_stream.h"
 
 #include "common/check.h"
+#include "replication/mirror.h"
 
 namespace twinstore {
 namespace {
@@ -37,10 +38,14 @@ void MemberStream::handle_append(wire::Append& append) {
   }
   commit_index_ = std::max(commit_index_, append.commit_index());
   if (!append.entries().empty()) {
-    replica_.append(std::move(entries), lifetime_.bind([this, index = next_index_ - 1] {
-      synced_index_ = index;
-      send_ack(false);
-    }));
+    replica_.append(std::move(entries),
+                    lifetime_.bind([this, index = next_index_ - 1,
+                                    observers = std::vector<NodeId>(append.observers().begin(),
+                                                                    append.observers().end())] {
+                      synced_index_ = index;
+                      notify_observers(context_, replica_, {epoch_, index}, observers);
+                      send_ack(false);
+                    }));
   } else {
     // The owner repeats an empty Append until it knows this member's indexes.
     send_ack(false);

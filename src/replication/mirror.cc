@@ -81,12 +81,14 @@ void Mirror::start_epoch() {
   restart_stream(nullptr);
 }
 
-LogEntry Mirror::append_locally(std::string command) {
+LogEntry Mirror::append_locally(std::string command, std::vector<NodeId> observers) {
   LogEntry entry{
       config_.epoch(), replica_.get_contiguous_index() + 1,
       std::make_shared<const std::string>(encode_entry_body(std::move(command), get_commit_index()))};
-  replica_.append({entry}, lifetime_.bind([this, index = entry.index] {
-    local_synced_index_ = index;
+  replica_.append({entry}, lifetime_.bind([this, position = LogPosition{entry.epoch, entry.index},
+                                           observers = std::move(observers)] {
+    local_synced_index_ = position.index;
+    if (position.epoch == config_.epoch()) notify_observers(context_, replica_, position, observers);
     advance_commit();
     on_local_sync_();
   }));
@@ -94,9 +96,10 @@ LogEntry Mirror::append_locally(std::string command) {
   return entry;
 }
 
-void Mirror::propose(std::string command) {
-  const LogIndex index = append_locally(std::move(command)).index;
-  send_entries(nullptr, index, index, false);
+LogIndex Mirror::propose(std::string command, const std::vector<NodeId>& observers) {
+  const LogIndex index = append_locally(std::move(command), observers).index;
+  send_entries(nullptr, index, index, false, observers);
+  return index;
 }
 
 InFlightMessages::Id Mirror::make_restart_id(const Follower& follower) const {
@@ -119,7 +122,8 @@ void Mirror::restart_stream(Follower* follower) {
   }
 }
 
-void Mirror::send_entries(Follower* follower, LogIndex first_index, LogIndex last_index, bool with_lineage) {
+void Mirror::send_entries(Follower* follower, LogIndex first_index, LogIndex last_index, bool with_lineage,
+                          std::span<const NodeId> observers) {
   const Time now = context_.runtime.get_task_time();
   const std::span<Follower> recipients = follower != nullptr ? std::span(follower, 1) : std::span(followers_);
   for (Follower& recipient : recipients) {
@@ -135,6 +139,7 @@ void Mirror::send_entries(Follower* follower, LogIndex first_index, LogIndex las
   append.set_commit_index(get_commit_index());
   for (LogIndex index = first_index; index <= last_index; ++index)
     append.add_entries(*replica_.get_unapplied()[index - get_commit_index() - 1].payload);
+  append.mutable_observers()->Add(observers.begin(), observers.end());
   if (with_lineage) *append.mutable_lineage() = replica_.get_lineage();
   // Recipients with a relay share the message of the first recipient with that next hop.
   for (const Follower& recipient : recipients) {
@@ -248,6 +253,20 @@ void Mirror::fill_report(wire::VolumeReport& report) const {
     const auto follower = std::ranges::find(followers_, member.disk(), &Follower::disk);
     if (follower == followers_.end() || follower->is_complete) report.add_caught_up_disks(member.disk());
   }
+}
+
+void notify_observers(const NodeContext& context, const Replica& replica, LogPosition position,
+                      std::span<const NodeId> observers) {
+  if (observers.empty()) return;
+  wire::PeerMessage& message = context.reset_message(wire::PeerMessage::kAppendAck);
+  wire::AppendAck& ack = *message.mutable_append_ack();
+  ack.set_volume(replica.get_volume());
+  ack.set_epoch(position.epoch);
+  ack.set_disk(replica.get_disk().id);
+  ack.set_incarnation(replica.get_disk().incarnation);
+  ack.set_synced_index(position.index);
+  ack.set_is_for_observer(true);
+  for (const NodeId observer : observers) context.transport.send(observer, Lane::kData, message);
 }
 
 void forward_append(const NodeContext& context, wire::PeerMessage& message) {

@@ -19,7 +19,8 @@ class Mirror {
   // Begins the epoch that the map now names. Uncommitted entries carry over.
   void start_epoch();
   // Logs `command`. The state machine applies it if it commits; nothing reports that it did not.
-  void propose(std::string command);
+  // Every member also acknowledges the entry to `observers`. Returns its index.
+  LogIndex propose(std::string command, const std::vector<NodeId>& observers = {});
   void handle_ack(const wire::AppendAck& ack);
   // Sends the commit index to the members now, instead of with the next entry.
   void announce_commit();
@@ -58,14 +59,15 @@ class Mirror {
     [[nodiscard]] NodeId get_next_hop() const { return relay_node != 0 ? relay_node : node; }
   };
 
-  LogEntry append_locally(std::string command);
+  LogEntry append_locally(std::string command, std::vector<NodeId> observers = {});
   // A null `follower` means all of them.
   void restart_stream(Follower* follower);
   // Whether the entries that `follower` lacks may be in a backlog to its relay. A direct probe would overtake
   // them, and make them cross the link twice.
   [[nodiscard]] bool is_queued_for_relay(const Follower& follower) const;
   [[nodiscard]] InFlightMessages::Id make_restart_id(const Follower& follower) const;
-  void send_entries(Follower* follower, LogIndex first_index, LogIndex last_index, bool with_lineage);
+  void send_entries(Follower* follower, LogIndex first_index, LogIndex last_index, bool with_lineage,
+                    std::span<const NodeId> observers = {});
   void advance_commit();
   [[nodiscard]] LogIndex get_commit_index() const { return replica_.get_applied().index; }
 
@@ -81,6 +83,10 @@ class Mirror {
   bool is_serving_ = false;
   Lifetime lifetime_;
 };
+
+// Tells `observers` that `replica` has synced the stream of `position`'s epoch through its index.
+void notify_observers(const NodeContext& context, const Replica& replica, LogPosition position,
+                      std::span<const NodeId> observers);
 
 // Sends an Append on to the members in its `forwarded_to`, and clears that field.
 void forward_append(const NodeContext& context, wire::PeerMessage& message);

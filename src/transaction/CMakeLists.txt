@@ -1,1 +1,2 @@
-add_twinstore_library(transaction twinstore_replication absl::btree absl::node_hash_map SUBDIRECTORIES snapshot staging)
+add_twinstore_library(transaction twinstore_replication absl::btree absl::node_hash_map
+  SUBDIRECTORIES partner snapshot staging)

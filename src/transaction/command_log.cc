@@ -12,9 +12,11 @@ constexpr size_t kMaxBatchBytes = 32 << 10;
 
 }  // namespace
 
-CommandLog::CommandLog(Runtime& runtime, Mirror& mirror)
+CommandLog::CommandLog(Runtime& runtime, Mirror& mirror, Proposer propose)
     : runtime_(runtime),
       mirror_(mirror),
+      propose_(propose ? std::move(propose)
+                       : [&mirror](std::string commands) { mirror.propose(std::move(commands)); }),
       phase_(kTickInterval * (mirror.get_volume() % (kLazyFlushInterval / kTickInterval))) {}
 
 void CommandLog::open_batch() {
@@ -36,7 +38,7 @@ void CommandLog::add_encoded_command(std::string_view command) {
 
 void CommandLog::add_entry(std::string commands) {
   flush();
-  mirror_.propose(std::move(commands));
+  propose_(std::move(commands));
 }
 
 void CommandLog::flush_soon() {
@@ -54,7 +56,7 @@ void CommandLog::flush() {
   if (batch_.empty()) return;
   last_proposal_time_ = runtime_.get_task_time();
   const size_t size = batch_.size();
-  mirror_.propose(std::exchange(batch_, {}));
+  propose_(std::exchange(batch_, {}));
   // The next batch is likely to be of a similar size.
   batch_.reserve(std::min(size, kMaxBatchBytes) * 5 / 4);
 }

@@ -9,7 +9,10 @@ namespace twinstore {
 // lazily, tens of milliseconds at a time.
 class CommandLog {
  public:
-  CommandLog(Runtime& runtime, Mirror& mirror);
+  // Passes the commands of one entry to Mirror::propose().
+  using Proposer = std::function<void(std::string)>;
+
+  CommandLog(Runtime& runtime, Mirror& mirror, Proposer propose = nullptr);
 
   void add_command(CommandKind kind, const google::protobuf::MessageLite& message);
   void add_encoded_command(std::string_view command);
@@ -26,6 +29,7 @@ class CommandLog {
 
   Runtime& runtime_;
   Mirror& mirror_;
+  const Proposer propose_;
   // Of the lazy proposals.
   const Duration phase_;
 

@@ -4,14 +4,13 @@
 
 #include "cluster/stored_outcome.h"
 #include "common/check.h"
+#include "transaction/lock_message.h"
 #include "transaction/transaction_plan.h"
 
 namespace twinstore {
 namespace {
 
 constexpr uint32_t kBusyRetryMs = 100;
-// The rest of the time is kept for the record to commit.
-constexpr int kLockTimePercent = 70;
 constexpr Duration kMinimumRetryTime = 100ms;
 constexpr int kMaxStoredConflictCount = 3;
 
@@ -79,8 +78,43 @@ void CommitCoordinator::commit(RequestContext request, SharedPlan plan, ResultCa
   start_attempt(std::make_unique<Transaction>(request, std::move(plan), std::move(done)));
 }
 
+void CommitCoordinator::commit_as_partner(RequestContext request, NodeId entry_node,
+                                          wire::ForwardedCommit& forwarded, ResultCallback done) {
+  auto added = std::make_unique<Transaction>(request, SharedPlan(forwarded.release_plan()), std::move(done),
+                                             CommitLog::ObservedCall{entry_node, forwarded.call_id()});
+  clock_.observe(added->plan->age());
+  const AttemptId id{forwarded.attempt_id()};
+  std::optional<std::vector<wire::PeerMessage>> early_messages = early_attempts_.try_adopt(id);
+  if (!early_messages) return start_attempt(std::move(added));
+  Transaction* transaction = add_attempt(std::move(added), id);
+  const std::span<const VolumeId> locked_volumes(forwarded.locked_volumes().data(),
+                                                 forwarded.locked_volumes().size());
+  if (transaction == nullptr || !try_locking(*transaction, locked_volumes)) {
+    // An attempt holds no lock while it waits for space.
+    for (const VolumeId volume : locked_volumes) send_decision(id, volume, 0);
+    if (transaction != nullptr) start_attempt(end_attempt(*transaction));
+    return;
+  }
+  TWINSTORE_PROBE("partner.adopt_attempt");
+  for (wire::PeerMessage& message : *early_messages)
+    message.has_vote() ? handle_vote(*message.mutable_vote()) : handle_notice(message.holder_notice());
+}
+
+void CommitCoordinator::hold_if_early(AttemptId attempt,
+                                      const std::function<void(wire::PeerMessage&)>& fill_message) {
+  if (get_series(attempt) == get_series(AttemptId{next_attempt_})) return;
+  wire::PeerMessage message;
+  fill_message(message);
+  early_attempts_.hold_message(attempt, std::move(message), context_.runtime.get_task_time());
+}
+
 void CommitCoordinator::start_attempt(TransactionPointer transaction) {
-  transaction->attempt = AttemptId{++next_attempt_};
+  if (Transaction* added = add_attempt(std::move(transaction), AttemptId{++next_attempt_}))
+    try_locking(*added);
+}
+
+CommitCoordinator::Transaction* CommitCoordinator::add_attempt(TransactionPointer transaction, AttemptId id) {
+  transaction->attempt = id;
   transaction->stage = Stage::kWaitingForSpace;
   transaction->is_wounded = false;
   transaction->response.Clear();
@@ -89,8 +123,10 @@ void CommitCoordinator::start_attempt(TransactionPointer transaction) {
   transaction->parts.reserve(transaction->plan->parts_size());
   for (const wire::Lock& lock : transaction->plan->parts()) {
     if (transaction->failure && !has_name_cell(lock)) continue;
-    if (const Result<> available = check_volume_available(context_, lock.volume(), true); !available)
-      return transaction->done(make_failed_result(available.error()));
+    if (const Result<> available = check_volume_available(context_, lock.volume(), true); !available) {
+      transaction->done(make_failed_result(available.error()));
+      return nullptr;
+    }
     transaction->parts.push_back({.volume = lock.volume(), .lock = &lock});
   }
   std::ranges::sort(transaction->parts, {}, &Part::volume);
@@ -100,8 +136,7 @@ void CommitCoordinator::start_attempt(TransactionPointer transaction) {
                              ? estimate_record_bytes(plan, make_failed_outcome(plan, *transaction->failure))
                              : estimate_record_bytes(plan),
                          transaction->request.priority != WorkClass::kCounter};
-  const AttemptId id = transaction->attempt;
-  try_locking(*(attempts_[id] = std::move(transaction)));
+  return (attempts_[id] = std::move(transaction)).get();
 }
 
 const CommitCoordinator::Part* CommitCoordinator::find_part_without_room(
@@ -117,38 +152,39 @@ void CommitCoordinator::free_reserved_space(const Transaction& transaction) {
   for (const Part& part : transaction.parts) log_.get_space().refund_volume(part.volume, transaction.charge);
 }
 
-void CommitCoordinator::try_locking(Transaction& transaction) {
+bool CommitCoordinator::try_locking(Transaction& transaction, std::span<const VolumeId> locked_volumes) {
   CommitLogSpace& space = log_.get_space();
-  if (!space.has_room(transaction.charge)) return TWINSTORE_PROBE("coordinator.wait_for_log_space");
-  if (find_part_without_room(transaction) != nullptr)
-    return TWINSTORE_PROBE("coordinator.wait_for_volume_space");
+  if (!space.has_room(transaction.charge)) {
+    TWINSTORE_PROBE("coordinator.wait_for_log_space");
+    return false;
+  }
+  if (find_part_without_room(transaction) != nullptr) {
+    TWINSTORE_PROBE("coordinator.wait_for_volume_space");
+    return false;
+  }
   space.add_bytes(transaction.charge.bytes);
   for (const Part& part : transaction.parts) space.charge_volume(part.volume, transaction.charge);
   transaction.stage = Stage::kLocking;
-  const Duration remaining = transaction.request.deadline - context_.runtime.get_task_time();
+  const AttemptHeader header{transaction.attempt, log_.get_id(), transaction.request.priority,
+                             transaction.request.deadline};
   for (Part& part : transaction.parts) {
-    wire::PeerMessage& message = context_.reset_message(wire::PeerMessage::kLock);
-    message.set_required_revision(mirror_.get_config().revision());
+    if (std::ranges::count(locked_volumes, part.volume) > 0) {
+      part.call.record_send(context_, part.volume);
+      continue;
+    }
+    wire::PeerMessage& message = make_lock_message(context_, header, *transaction.plan, *part.lock);
     wire::Lock& lock = *message.mutable_lock();
-    lock.MergeFrom(*part.lock);
-    if (!lock.mutations().empty() || !lock.outcome_suffixes().empty())
-      lock.set_transaction_id(transaction.plan->transaction_id());
     if (transaction.failure) {
       lock.clear_conditions();
       lock.clear_mutations();
     }
-    lock.set_attempt_id(static_cast<uint64_t>(transaction.attempt));
-    lock.set_log(log_.get_id());
-    lock.set_log_tenure(mirror_.get_config().owner_since_epoch());
-    lock.set_priority(static_cast<uint32_t>(transaction.request.priority));
-    lock.set_age(transaction.plan->age());
     lock.set_is_promoted(transaction.locked_volume != 0);
     lock.set_locks_adds_exclusively(transaction.locks_adds_exclusively);
-    lock.set_lock_timeout_ms(std::max<int64_t>(0, remaining / 1ms * kLockTimePercent / 100));
     part.call.send(context_, part.volume, message);
   }
   // A failed check without a transaction id has nothing to lock.
   if (transaction.parts.empty()) append_record(transaction);
+  return true;
 }
 
 // A large Lock may still be crossing the link, where a duplicate would lengthen the queue.
@@ -179,11 +215,13 @@ void CommitCoordinator::handle_notice(const wire::HolderNotice& notice) {
   const AttemptId id{notice.attempt_id()};
   const auto entry = attempts_.find(id);
   if (entry == attempts_.end()) {
-    if (notice.kind() != wire::HolderNotice::KIND_QUERY ||
-        context_.map.find_volume(notice.volume()) == nullptr || log_.repeat_decision(id, notice.volume())) {
+    if (notice.kind() != wire::HolderNotice::KIND_QUERY)
+      return hold_if_early(id,
+                           [&](wire::PeerMessage& message) { *message.mutable_holder_notice() = notice; });
+    if (context_.map.find_volume(notice.volume()) == nullptr || log_.repeat_decision(id, notice.volume()))
       return;
-    }
     TWINSTORE_PROBE("coordinator.abort_unknown_attempt");
+    early_attempts_.forbid_adoption(id);
     return send_decision(id, notice.volume(), 0);
   }
   Transaction& transaction = *entry->second;
@@ -200,8 +238,10 @@ void CommitCoordinator::handle_notice(const wire::HolderNotice& notice) {
 }
 
 void CommitCoordinator::handle_vote(wire::Vote& vote) {
-  const auto entry = attempts_.find(AttemptId{vote.attempt_id()});
-  if (entry == attempts_.end()) return;
+  const AttemptId id{vote.attempt_id()};
+  const auto entry = attempts_.find(id);
+  if (entry == attempts_.end())
+    return hold_if_early(id, [&](wire::PeerMessage& message) { message.mutable_vote()->Swap(&vote); });
   Transaction& transaction = *entry->second;
   Part* part = transaction.find_part(vote.volume());
   if (part == nullptr || part->tenure) return;
@@ -268,7 +308,7 @@ void CommitCoordinator::append_record(Transaction& transaction) {
     if (!transaction.failure) logged.set_mutations(part.lock->mutations());
     if (part.is_contended) send_decision(transaction.attempt, logged.volume(), transaction.timestamp);
   }
-  log_.append(record);
+  log_.append(record, transaction.observed_call);
   if (static_cast<size_t>(record.GetCachedSize()) > MessageCache::kMaxBytes) record = wire::CommitRecord();
   record.Clear();
 }
@@ -363,7 +403,7 @@ void CommitCoordinator::tick_transaction(Transaction& transaction, Time now) {
     TWINSTORE_PROBE("coordinator.abandon_attempt");
     return end_attempt(transaction)->done(make_failed_result(progress.error()));
   }
-  if (transaction.stage == Stage::kWaitingForSpace) return try_locking(transaction);
+  if (transaction.stage == Stage::kWaitingForSpace) return void(try_locking(transaction));
   if (transaction.stage == Stage::kAppended) return;
   if (!has_current_owners(transaction)) {
     TWINSTORE_PROBE("coordinator.owner_changed");
@@ -382,6 +422,7 @@ void CommitCoordinator::tick() {
   ids.reserve(attempts_.size());
   for (const auto& [id, transaction] : attempts_) ids.push_back(id);
   log_.tick();
+  early_attempts_.remove_expired(now);
   for (const AttemptId id : ids) tick_transaction(*attempts_.at(id), now);
 }
 

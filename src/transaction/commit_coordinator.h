@@ -4,6 +4,7 @@
 
 #include "transaction/commit_log.h"
 #include "transaction/owner_call.h"
+#include "transaction/partner/early_attempts.h"
 
 namespace twinstore {
 
@@ -20,6 +21,9 @@ class CommitCoordinator {
 
   // `done` runs by the deadline, possibly inline, unless the coordinator is destroyed first.
   void commit(RequestContext request, SharedPlan plan, ResultCallback done);
+  // Like commit(). It adopts the attempt that `entry_node` has begun, if that is still safe.
+  void commit_as_partner(RequestContext request, NodeId entry_node, wire::ForwardedCommit& forwarded,
+                         ResultCallback done);
   void handle_vote(wire::Vote& vote);
   void handle_notice(const wire::HolderNotice& notice);
   // Also call after a map change.
@@ -44,6 +48,7 @@ class CommitCoordinator {
     RequestContext request;
     SharedPlan plan;
     ResultCallback done;
+    std::optional<CommitLog::ObservedCall> observed_call;
     // The vote that is stored as the outcome. After a failed condition, a second attempt takes only the id's
     // locks for that.
     std::unique_ptr<wire::Vote> failure;
@@ -69,8 +74,13 @@ class CommitCoordinator {
   };
   using TransactionPointer = std::unique_ptr<Transaction>;
 
+  // Returns null if the transaction is refused.
+  Transaction* add_attempt(TransactionPointer transaction, AttemptId id);
   void start_attempt(TransactionPointer transaction);
-  void try_locking(Transaction& transaction);
+  // Returns false if the attempt must wait for space. The Locks of `locked_volumes` have been sent.
+  bool try_locking(Transaction& transaction, std::span<const VolumeId> locked_volumes = {});
+  // For a vote or a wound of an unknown attempt.
+  void hold_if_early(AttemptId attempt, const std::function<void(wire::PeerMessage&)>& fill_message);
   [[nodiscard]] const Part* find_part_without_room(const Transaction& transaction) const;
   void free_reserved_space(const Transaction& transaction);
   void send_probe(const Transaction& transaction, Part& part);
@@ -91,6 +101,7 @@ class CommitCoordinator {
   CommitLog log_;
   uint64_t next_attempt_;
   absl::btree_map<AttemptId, TransactionPointer> attempts_;
+  EarlyAttempts early_attempts_;
   // Reused, so that its buffers are allocated once.
   wire::CommitRecord record_;
 };

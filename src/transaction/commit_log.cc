@@ -32,13 +32,13 @@ CommitLog::CommitLog(const NodeContext& node, HybridClock& clock, VolumeId id, M
       mirror_(mirror),
       state_(state),
       on_commit_(std::move(on_commit)),
-      commands_(node.runtime, mirror) {
+      commands_(node.runtime, mirror, std::bind_front(&CommitLog::propose_entry, this)) {
   state_.set_observer(this);
   clock.observe(state_.get_max_version());
   for (const auto& [timestamp, serialized] : state_.get_records()) {
     TWINSTORE_PROBE("commit_log.inherit_record");
     const Delivery& delivery = start_delivery(Delivery(parse_stored<wire::CommitRecord>(serialized)));
-    charge_record(delivery);
+    track_record(delivery);
     std::optional<CommittedOutcome> outcome;
     for (const DeliveredPart& part : delivery.parts) send_decision(delivery, part, outcome);
   }
@@ -46,18 +46,56 @@ CommitLog::CommitLog(const NodeContext& node, HybridClock& clock, VolumeId id, M
 
 CommitLog::~CommitLog() { state_.set_observer(nullptr); }
 
-void CommitLog::charge_record(const Delivery& delivery) {
+void CommitLog::track_record(const Delivery& delivery) {
   space_.add_bytes(delivery.charge.bytes);
-  for (const DeliveredPart& part : delivery.parts) space_.charge_volume(part.volume, delivery.charge);
+  for (const DeliveredPart& part : delivery.parts) {
+    space_.charge_volume(part.volume, delivery.charge);
+    unapplied_[part.volume].push_back(delivery.timestamp);
+  }
 }
 
-void CommitLog::append(wire::CommitRecord& record) {
-  commands_.add_command(CommandKind::kRecord, record);
-  commands_.flush_soon();
+void CommitLog::append(wire::CommitRecord& record, std::optional<ObservedCall> call) {
   UncommittedRecord& added = uncommitted_.emplace_back(
       UncommittedRecord{.delivery = Delivery(record), .outcome_cell_count = count_outcome_cells(record)});
+  track_record(added.delivery);
+  // The reply to a failure may need records that the outcome lacks.
+  if (call && !added.delivery.is_failure)
+    observed_.push_back({*call, {added.delivery, record.outcome(), added.outcome_cell_count}});
+  commands_.add_command(CommandKind::kRecord, record);
+  commands_.flush_soon();
   added.outcome.Swap(record.mutable_outcome());
-  charge_record(added.delivery);
+}
+
+void CommitLog::propose_entry(std::string commands) {
+  // In any other epoch, acknowledgements would not prove the record's label (D1).
+  if (mirror_.get_durability() != v1::DURABILITY_TWO_SITES) observed_.clear();
+  std::vector<NodeId> observers;
+  for (const ObservedRecord& observed : observed_) {
+    if (std::ranges::count(observers, observed.call.node) == 0) observers.push_back(observed.call.node);
+  }
+  const LogIndex index = mirror_.propose(std::move(commands), observers);
+  for (ObservedRecord& observed : observed_) send_pending_result(std::move(observed), index);
+  observed_.clear();
+}
+
+void CommitLog::send_pending_result(ObservedRecord observed, LogIndex index) {
+  const wire::VolumeConfig& config = mirror_.get_config();
+  wire::PeerMessage message;
+  message.set_required_revision(config.revision());
+  wire::PendingResult& result = *message.mutable_pending_result();
+  result.set_call_id(observed.call.call_id);
+  result.set_log(id_);
+  result.set_epoch(config.epoch());
+  result.set_index(index);
+  *result.mutable_members() = config.members();
+  std::optional<CommittedOutcome> outcome(std::in_place, std::move(observed.record.outcome),
+                                          observed.record.outcome_cell_count, v1::DURABILITY_TWO_SITES);
+  for (const DeliveredPart& part : observed.record.delivery.parts) {
+    if (!node_.map.are_in_different_sites(node_.map.find_owner_node(part.volume), observed.call.node))
+      fill_decision(observed.record.delivery, part, outcome, *result.add_decisions());
+  }
+  result.mutable_response()->Swap(outcome->get_whole().mutable_response());
+  node_.transport.send(observed.call.node, Lane::kData, message);
 }
 
 void CommitLog::commit_next_record() {
@@ -79,12 +117,26 @@ CommitLog::Delivery& CommitLog::start_delivery(Delivery delivery) {
   // A former owner may have known more, so this is a lower bound (D1).
   delivery.log_durability = durability_.get_durability(delivery.timestamp);
   delivery.resend_time = node_.runtime.get_task_time() + kResendInterval;
-  for (const DeliveredPart& part : delivery.parts) unapplied_[part.volume].push_back(delivery.timestamp);
   return deliveries_.emplace_back(std::move(delivery));
 }
 
 CommittedRecord CommitLog::read_record(const Delivery& delivery) const {
   return {state_.get_records().at(delivery.timestamp), delivery.log_durability};
+}
+
+void CommitLog::fill_decision(const Delivery& delivery, const DeliveredPart& part,
+                              std::optional<CommittedOutcome>& outcome, wire::Decision& decision) {
+  decision.set_volume(part.volume);
+  decision.set_attempt_id(static_cast<uint64_t>(delivery.attempt));
+  decision.set_log(id_);
+  decision.set_timestamp(delivery.timestamp);
+  decision.set_is_failure(delivery.is_failure);
+  if (const std::deque<Timestamp>& unapplied = unapplied_[part.volume]; !unapplied.empty())
+    decision.set_floor(unapplied.front());
+  if (part.stores_outcome && !part.is_applied) {
+    if (!outcome) outcome.emplace(read_record(delivery).outcome);
+    outcome->serialize_part(node_.map, part.volume, *decision.mutable_outcome());
+  }
 }
 
 void CommitLog::send_decision(const Delivery& delivery, const DeliveredPart& part,
@@ -101,18 +153,7 @@ void CommitLog::send_decision(const Delivery& delivery, const DeliveredPart& par
     if (message_id.receiver == 0 || node_.in_flight.contains(message_id)) return;
   }
   wire::PeerMessage& message = node_.reset_message(wire::PeerMessage::kDecision);
-  wire::Decision& decision = *message.mutable_decision();
-  decision.set_volume(part.volume);
-  decision.set_attempt_id(message_id.call_id);
-  decision.set_log(id_);
-  decision.set_timestamp(delivery.timestamp);
-  decision.set_is_failure(delivery.is_failure);
-  if (const std::deque<Timestamp>& unapplied = unapplied_[part.volume]; !unapplied.empty())
-    decision.set_floor(unapplied.front());
-  if (part.stores_outcome && !part.is_applied) {
-    if (!outcome) outcome.emplace(read_record(delivery).outcome);
-    outcome->serialize_part(node_.map, part.volume, *decision.mutable_outcome());
-  }
+  fill_decision(delivery, part, outcome, *message.mutable_decision());
   message.set_required_revision(mirror_.get_config().revision());
   if (has_results) {
     message.set_required_revision(

@@ -19,12 +19,18 @@ class CommitLog final : private CommitLogState::Observer {
   // Receives the outcome of a committed record, with its final durability.
   using CommitCallback = std::function<void(AttemptId, wire::StoredOutcome&)>;
 
+  // A forwarded call whose entry node observes this log.
+  struct ObservedCall {
+    NodeId node = 0;
+    uint64_t call_id = 0;
+  };
+
   CommitLog(const NodeContext& node, HybridClock& clock, VolumeId id, Mirror& mirror, CommitLogState& state,
             CommitCallback on_commit);
   ~CommitLog() override;
 
   // The record's timestamp exceeds that of every earlier record. Its outcome is moved out.
-  void append(wire::CommitRecord& record);
+  void append(wire::CommitRecord& record, std::optional<ObservedCall> call);
   // Sends `volume` the attempt's decision again if it is committed. Returns false if it has no record.
   bool repeat_decision(AttemptId attempt, VolumeId volume);
   void handle_applied(const wire::Applied& applied);
@@ -72,6 +78,11 @@ class CommitLog final : private CommitLogState::Observer {
     size_t outcome_cell_count = 0;
   };
 
+  struct ObservedRecord {
+    ObservedCall call;
+    UncommittedRecord record;
+  };
+
   struct WaitingBarrier {
     NodeId sender = 0;
     wire::BarrierRequest request;
@@ -79,13 +90,18 @@ class CommitLog final : private CommitLogState::Observer {
     Timestamp timestamp = 0;
   };
 
+  void propose_entry(std::string commands);
+  void send_pending_result(ObservedRecord observed, LogIndex index);
   void commit_next_record() override;
   Delivery& start_delivery(Delivery delivery);
   [[nodiscard]] CommittedRecord read_record(const Delivery& delivery) const;
-  // Reads the record into `outcome` if that is empty and needed.
+  // These two read the record into `outcome` if that is empty and needed.
+  void fill_decision(const Delivery& delivery, const DeliveredPart& part,
+                     std::optional<CommittedOutcome>& outcome, wire::Decision& decision);
   void send_decision(const Delivery& delivery, const DeliveredPart& part,
                      std::optional<CommittedOutcome>& outcome);
-  void charge_record(const Delivery& delivery);
+  // Counts an appended record in the space, and in its volumes' floors.
+  void track_record(const Delivery& delivery);
   // Returns whether the record must stay although the volume of `part` holds it in one site.
   bool retain_record(Delivery& delivery, const DeliveredPart& part);
   void answer_barrier(NodeId sender, const wire::BarrierRequest& request) const;
@@ -93,17 +109,21 @@ class CommitLog final : private CommitLogState::Observer {
   const NodeContext& node_;
   HybridClock& clock_;
   const VolumeId id_;
-  const Mirror& mirror_;
+  Mirror& mirror_;
   CommitLogState& state_;
   const CommitCallback on_commit_;
   CommandLog commands_;
   DurabilityTracker durability_{mirror_, state_.get_max_version()};
   // In log order.
   std::deque<UncommittedRecord> uncommitted_;
+  // Not yet proposed.
+  std::vector<ObservedRecord> observed_;
   std::deque<WaitingBarrier> barriers_;
   // Of the committed records that are not released, in log order.
   std::vector<Delivery> deliveries_;
   // The records whose parts each volume has not reported as committed, in log order. The first is its floor.
+  // They include uncommitted records, since an observer may decide a later one before this owner commits them
+  // (P4).
   absl::flat_hash_map<VolumeId, std::deque<Timestamp>> unapplied_;
   CommitLogSpace space_{node_.commit_limits};
 };

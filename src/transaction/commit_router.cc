@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "transaction/lock_message.h"
+
 namespace twinstore {
 
 void CommitRouter::commit(RequestContext request, const v1::CommitRequest& body, const CommitOptions& options,
@@ -49,22 +51,64 @@ Result<VolumeId> CommitRouter::choose_log() {
 }
 
 void CommitRouter::start_call(PendingCommit commit) {
-  const Result<VolumeId> log = choose_log();
+  const VolumeId partner_log = partner_.find_partner_log(*commit.plan, commit.request.priority);
+  const Result<VolumeId> log = partner_log != 0 ? partner_log : choose_log();
   if (!log) return fail_commit(commit, log.error());
   commit.log = *log;
   commit.tenure = get_tenure(context_.map, *log);
   commit.forwarded.reset();
+  commit.has_partner = partner_log != 0;
+  commit.locked_volumes.clear();
   const uint64_t call_id = ++next_call_id_;
   PendingCommit& pending = calls_.emplace(call_id, std::move(commit)).first->second;
   CommitCoordinator* coordinator = find_coordinator_(*log);
   if (coordinator == nullptr) {
     TWINSTORE_PROBE("router.forward_commit");
+    if (pending.has_partner) begin_attempt(call_id, pending);
     pending.forwarded.emplace();
     return forward_commit(call_id, pending, false);
   }
   coordinator->commit(pending.request, pending.plan, [this, call_id](wire::CommitResult result) {
     result.set_call_id(call_id);
     handle_result(result);
+  });
+}
+
+void CommitRouter::begin_attempt(uint64_t call_id, PendingCommit& commit) {
+  const AttemptHeader header{AttemptId{call_id}, commit.log, commit.request.priority,
+                             commit.request.deadline};
+  for (const wire::Lock& part : commit.plan->parts()) {
+    if (context_.map.are_in_different_sites(context_.map.find_owner_node(part.volume()), context_.node))
+      continue;
+    commit.locked_volumes.push_back(part.volume());
+    context_.send_to_owner(part.volume(), make_lock_message(context_, header, *commit.plan, part));
+  }
+}
+
+void CommitRouter::handle_pending_result(wire::PendingResult& result) {
+  pending_results_.push_back(std::move(result));
+  finish_observed_calls();
+}
+
+void CommitRouter::handle_ack(const wire::AppendAck& ack) {
+  observer_.add_ack(ack);
+  finish_observed_calls();
+}
+
+void CommitRouter::finish_observed_calls() {
+  std::erase_if(pending_results_, [this](wire::PendingResult& result) {
+    // Otherwise the partner's own decisions and result follow.
+    if (!observer_.is_committed(result)) return !calls_.contains(result.call_id());
+    TWINSTORE_PROBE("partner.observe_commit");
+    for (wire::Decision& decision : *result.mutable_decisions()) {
+      wire::PeerMessage& message = context_.reset_message(wire::PeerMessage::kDecision);
+      message.set_required_revision(context_.map.get_volume(result.log()).config().revision());
+      message.mutable_decision()->Swap(&decision);
+      context_.send_to_owner(message.decision().volume(), message);
+    }
+    if (const auto call = calls_.extract(result.call_id()))
+      call.mapped().done(std::move(*result.mutable_response()), false);
+    return true;
   });
 }
 
@@ -82,6 +126,8 @@ void CommitRouter::forward_commit(uint64_t call_id, PendingCommit& commit, bool 
   const Duration margin = std::max(remaining / 10, kTickInterval * 3 / 2);
   forwarded.set_timeout_ms(std::max<int64_t>(0, (remaining - margin) / 1ms));
   commit.is_probing = is_probe;
+  if (commit.has_partner) forwarded.set_attempt_id(call_id);
+  forwarded.mutable_locked_volumes()->Add(commit.locked_volumes.begin(), commit.locked_volumes.end());
   if (!is_probe) *forwarded.mutable_plan() = *commit.plan;
   commit.forwarded->send(context_, commit.log, std::move(message));
 }

@@ -3,6 +3,8 @@
 #include <map>
 
 #include "transaction/commit_coordinator.h"
+#include "transaction/partner/commit_observer.h"
+#include "transaction/partner/partner_choice.h"
 #include "transaction/read_coordinator.h"
 #include "transaction/transaction_plan.h"
 
@@ -11,8 +13,9 @@ namespace twinstore {
 // With `is_stored`, the request did not run because of a stored outcome, and `result` has only its kind.
 using CommitCompletion = std::function<void(Result<v1::CommitResponse> result, bool is_stored)>;
 
-// Takes a node's client commits to a commit log: its own, or another node's while it has none (L14). When
-// that log changes owner it resends them, which their transaction ids make safe.
+// Takes a node's client commits to a commit log: its partner's if that saves a link round trip, otherwise its
+// own, or another node's while it has none (L14). When that log changes owner it resends them, which their
+// transaction ids make safe.
 class CommitRouter {
  public:
   // Returns null unless this node serves the log.
@@ -30,6 +33,9 @@ class CommitRouter {
   void commit(RequestContext request, const v1::CommitRequest& body, const CommitOptions& options,
               CommitCompletion done);
   void handle_result(wire::CommitResult& result);
+  void handle_pending_result(wire::PendingResult& result);
+  // For a copy of a member's acknowledgement.
+  void handle_ack(const wire::AppendAck& ack);
   // Also call after a map change.
   // `now` precedes the last tick of the local coordinators, so that they have refused every call that is due.
   void tick(Time now);
@@ -47,10 +53,16 @@ class CommitRouter {
     std::optional<OwnerCall> forwarded;
     // The latest message to the log was a probe, which omits the plan.
     bool is_probing = false;
+    // The log is the partner's. The attempt that this node has begun has the id of the call.
+    bool has_partner = false;
+    std::vector<VolumeId> locked_volumes;
   };
 
   [[nodiscard]] Result<VolumeId> choose_log();
   void start_call(PendingCommit commit);
+  // Sends the Locks for the owners in this site, on behalf of the partner.
+  void begin_attempt(uint64_t call_id, PendingCommit& commit);
+  void finish_observed_calls();
   void forward_commit(uint64_t call_id, PendingCommit& commit, bool is_probe);
   static void fail_commit(const PendingCommit& commit, Error error);
 
@@ -62,6 +74,10 @@ class CommitRouter {
   VolumeId local_log_ = 0;
   uint64_t next_call_id_;
   std::map<uint64_t, PendingCommit> calls_;
+  PartnerChoice partner_{context_};
+  CommitObserver observer_;
+  // Not yet known to be committed, in the order of arrival.
+  std::vector<wire::PendingResult> pending_results_;
 };
 
 }  // namespace twinstore

@@ -27,17 +27,22 @@ void ForwardedCommitServer::handle_commit(NodeId sender, wire::ForwardedCommit& 
   }
   if (!forwarded.has_plan() && !results_.contains(call)) return send_result(call, {});
   if (const auto [entry, is_new] = results_.try_emplace(call); !is_new) {
-    if (entry->second) send_result(call, *entry->second);
+    // A repeated call could be refused after this one has committed, so that is remembered as unknown.
+    if (const CallState& state = entry->second; state.is_finished)
+      send_result(call, state.failure ? *state.failure : make_lost_result());
     return;
   }
   const RequestContext request{static_cast<WorkClass>(forwarded.priority()),
                                context_.runtime.now() + forwarded.timeout_ms() * 1ms};
-  coordinator_.commit(request, SharedPlan(forwarded.release_plan()), [this, call](wire::CommitResult result) {
-    // A repeated call could be refused after this one has committed, so it is remembered as unknown.
-    results_[call] = result.has_failure() ? result : make_lost_result();
-    expiries_.emplace_back(context_.runtime.now() + kResultRetention, call);
+  auto finish_call = [this, call](wire::CommitResult result) {
+    results_[call] = {true,
+                      result.has_failure() ? std::make_unique<const wire::CommitResult>(result) : nullptr};
+    expiries_.emplace_back(context_.runtime.get_task_time() + kResultRetention, call);
     send_result(call, std::move(result));
-  });
+  };
+  if (forwarded.attempt_id() != 0)
+    return coordinator_.commit_as_partner(request, sender, forwarded, finish_call);
+  coordinator_.commit(request, SharedPlan(forwarded.release_plan()), finish_call);
 }
 
 void ForwardedCommitServer::send_result(CallId call, wire::CommitResult result) const {

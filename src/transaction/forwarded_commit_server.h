@@ -21,12 +21,17 @@ class ForwardedCommitServer {
  private:
   using CallId = std::pair<NodeId, uint64_t>;
 
+  struct CallState {
+    bool is_finished = false;
+    // Null unless the call failed.
+    std::unique_ptr<const wire::CommitResult> failure;
+  };
+
   void send_result(CallId call, wire::CommitResult result) const;
 
   const NodeContext& context_;
   CommitCoordinator& coordinator_;
-  // Empty while the call runs.
-  std::map<CallId, std::optional<wire::CommitResult>> results_;
+  absl::btree_map<CallId, CallState> results_;
   // The finished calls, by the time at which they are forgotten.
   std::deque<std::pair<Time, CallId>> expiries_;
   // By sender and series of call ids. No call up to that id is started.

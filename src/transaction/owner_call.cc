@@ -24,8 +24,13 @@ std::string name_volume(VolumeId volume) {
 }  // namespace
 
 void OwnerCall::send(const NodeContext& context, VolumeId volume, wire::PeerMessage& message) {
+  context.send_to_owner(volume, message);
+  record_send(context, volume);
+}
+
+void OwnerCall::record_send(const NodeContext& context, VolumeId volume) {
   owner_since_epoch_ = context.map.get_volume(volume).config().owner_since_epoch();
-  node_ = context.send_to_owner(volume, message);
+  node_ = context.map.find_owner_node(volume);
   timeout_ = std::min<Duration>(2 * timeout_, 1s);
   resend_time_ = context.runtime.get_task_time() + timeout_;
 }

@@ -12,6 +12,8 @@ class OwnerCall {
   void send(const NodeContext& context, VolumeId volume, wire::PeerMessage&& message) {
     send(context, volume, message);
   }
+  // Another node has sent the message.
+  void record_send(const NodeContext& context, VolumeId volume);
   // Since the latest send().
   [[nodiscard]] bool has_owner_changed(const NodeContext& context, VolumeId volume) const;
   // True at once after a change of owner, and after a growing timeout in case the message was lost.

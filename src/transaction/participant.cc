@@ -9,18 +9,21 @@ constexpr size_t kMaxAttemptCount = 16384;
 
 }  // namespace
 
-void Participant::handle_lock(NodeId sender, wire::Lock& lock) {
+void Participant::handle_lock(wire::Lock& lock) {
   const AttemptId id{lock.attempt_id()};
   if (Attempt* attempt = find_attempt(lock.attempt_id())) return attempt->handle_probe(false);
   if (Tenure{lock.log_tenure()} != get_tenure(owner_.node.map, lock.log()))
     return TWINSTORE_PROBE("participant.ignore_former_coordinator");
+  // An entry node may have sent the Lock on its behalf.
+  const NodeId coordinator = owner_.node.map.find_owner_node(lock.log());
   if (attempts_.size() >= kMaxAttemptCount) {
     wire::Vote vote;
     vote.set_is_overloaded(true);
-    return send_vote(owner_, sender, lock.log(), id, std::move(vote));
+    return send_vote(owner_, coordinator, lock.log(), id, std::move(vote));
   }
   Attempt::Listener& listener = *this;
-  (attempts_[id] = std::make_unique<Attempt>(owner_, writer_, listener, sender, std::move(lock)))->start();
+  (attempts_[id] = std::make_unique<Attempt>(owner_, writer_, listener, coordinator, std::move(lock)))
+      ->start();
 }
 
 void Participant::handle_probe(NodeId sender, const wire::LockProbe& probe) {

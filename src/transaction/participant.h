@@ -12,7 +12,7 @@ class Participant final : private Attempt::Listener {
  public:
   Participant(OwnerContext& owner, CommitWriter& writer) : owner_(owner), writer_(writer) {}
 
-  void handle_lock(NodeId sender, wire::Lock& lock);
+  void handle_lock(wire::Lock& lock);
   void handle_probe(NodeId sender, const wire::LockProbe& probe);
   void handle_decision(wire::Decision& decision);
   void tick(Time now);

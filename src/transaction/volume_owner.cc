@@ -58,7 +58,7 @@ void VolumeOwner::handle_commit() {
 void VolumeOwner::dispatch_message(NodeId sender, wire::PeerMessage& message) {
   switch (message.kind_case()) {
     case wire::PeerMessage::kLock:
-      return participant_.handle_lock(sender, *message.mutable_lock());
+      return participant_.handle_lock(*message.mutable_lock());
     case wire::PeerMessage::kLockProbe:
       return participant_.handle_probe(sender, message.lock_probe());
     case wire::PeerMessage::kDecision:
