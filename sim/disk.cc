@@ -107,7 +107,7 @@ void Disk::alter_cell(VolumeId volume, const std::string& key, const CellValue& 
   const VolumeCells stored = *get_visible_cells().find_volume(volume);
   for (const auto& [generation, cells] : stored.generations) {
     store_->get_visible_cells().apply(StoreBatch{.space = {volume, generation},
-                                                 .cells = std::make_shared<CellMap>(CellMap{{key, value}}),
+                                                 .cells = make_cell_list({{key, value}}),
                                                  .header = stored.header,
                                                  .applied_index = stored.applied_index});
   }

@@ -26,9 +26,9 @@ void CellTable::apply(const CellWrite& write) {
     Cells& cells = volume.generations[batch.space.generation];
     for (const auto& [key, value] : *batch.cells) {
       if (value) {
-        cells.insert_or_assign(key, *value);
+        cells.insert_or_assign(std::string(key), *value);
       } else {
-        cells.erase(key);
+        cells.erase(std::string(key));
       }
     }
   }

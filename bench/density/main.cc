@@ -96,9 +96,8 @@ class DensityBenchmark {
   }
 
   void write_cells(VolumeId volume) {
-    store_.write_batch({.space = {volume},
-                        .cells = std::make_shared<const CellMap>(std::exchange(cells_, {})),
-                        .header = "header"});
+    store_.write_batch(
+        {.space = {volume}, .cells = make_cell_list(std::exchange(cells_, {})), .header = "header"});
   }
 
   uint64_t draw_record_number() { return 2 * (random_() % record_count_); }

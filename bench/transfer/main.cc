@@ -138,7 +138,7 @@ class TransferBenchmark {
         cells->emplace(std::move(key), std::move(cell));
       }
       write_batch(*source_, {.space = {static_cast<VolumeId>(batch % options_.volume_count)},
-                             .cells = cells,
+                             .cells = make_cell_list(*cells),
                              .header = "header"});
     }
     flush_store(*source_);
@@ -201,8 +201,8 @@ class TransferBenchmark {
     const CellSpace space{volume, 1};
     visit_chunks(volume, [&](ExportedCells& chunk, CellPage& page) {
       if (options_.copies_records) {
-        const auto cells = std::make_shared<CellMap>(std::make_move_iterator(page.cells.begin()),
-                                                     std::make_move_iterator(page.cells.end()));
+        const auto cells = std::make_shared<CellList>();
+        for (const auto& [key, value] : page.cells) cells->add_write(key, value);
         return write_batch(*target_, {.space = space, .cells = cells, .header = "header"});
       }
       const auto result = wait_for_value<IngestResult>(
@@ -212,7 +212,7 @@ class TransferBenchmark {
     });
     write_batch(*target_, {.space = space,
                            .dropped_generation = 0,
-                           .cells = std::make_shared<CellMap>(CellMap{{"state/{c5}/record", "live"}}),
+                           .cells = make_cell_list({{"state/{c5}/record", "live"}}),
                            .header = "header"});
     flush_store(*target_);
   }

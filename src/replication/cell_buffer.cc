@@ -9,33 +9,31 @@ constexpr int kMaxActiveReadCount = 16;
 
 }  // namespace
 
-void CellBuffer::put(std::string key, CellValue value) {
-  buffered_bytes_ += key.size() + (value ? value->size() : 0);
-  buffered_.insert_or_assign(std::move(key), std::move(value));
+const CellList::Write* CellBuffer::IndexedList::find_write(std::string_view key) const {
+  for (; indexed_count < cells->size(); ++indexed_count)
+    index[cells->begin()[indexed_count].key] = indexed_count;
+  const auto found = index.find(key);
+  return found == index.end() ? nullptr : &cells->begin()[found->second];
 }
 
-const CellValue* CellBuffer::find_recent_write(std::string_view key) const {
-  const auto find_in = [&](const CellMap& cells) {
-    const auto found = cells.find(absl::string_view(key.data(), key.size()));
-    return found == cells.end() ? nullptr : &found->second;
-  };
-  const CellValue* value = find_in(buffered_);
-  for (auto batch = writing_.rbegin(); value == nullptr && batch != writing_.rend(); ++batch)
-    value = find_in(**batch);
-  return value;
+const CellList::Write* CellBuffer::find_recent_write(std::string_view key) const {
+  const CellList::Write* write = buffered_.find_write(key);
+  for (auto batch = writing_.rbegin(); write == nullptr && batch != writing_.rend(); ++batch)
+    write = batch->find_write(key);
+  return write;
 }
 
 bool CellBuffer::try_read(std::string_view key, CellValue& value) {
-  const CellValue* recent = find_recent_write(key);
+  const CellList::Write* recent = find_recent_write(key);
   if (recent == nullptr) return store_.try_read(space_, key, value);
-  value = *recent;
+  value = recent->value;
   return true;
 }
 
 bool CellBuffer::try_read_head(std::string_view key, std::optional<CellHead>& head) {
-  const CellValue* recent = find_recent_write(key);
+  const CellList::Write* recent = find_recent_write(key);
   if (recent == nullptr) return store_.try_read_head(space_, key, head);
-  head = find_cell_head(*recent);
+  head = find_cell_head(recent->value);
   return true;
 }
 
@@ -84,14 +82,14 @@ void CellBuffer::start_reads() {
 }
 
 void CellBuffer::write_to_store(std::string header, LogIndex applied_index, Task on_visible) {
-  auto cells = std::make_shared<const CellMap>(std::exchange(buffered_, {}));
-  buffered_.reserve(cells->size());
-  buffered_bytes_ = 0;
-  writing_.push_back(cells);
+  const IndexedList& batch = writing_.emplace_back(std::exchange(buffered_, {}));
+  const std::shared_ptr<CellList> cells = batch.cells;
+  buffered_.cells->reserve(cells->size());
+  buffered_.index.reserve(batch.index.size());
   store_.write({.space = space_, .cells = cells, .header = std::move(header), .applied_index = applied_index},
                lifetime_.bind([this, cells, on_visible = std::move(on_visible)] {
                  // Batches become visible in order, so this one covers all earlier ones.
-                 const auto found = std::ranges::find(writing_, cells);
+                 const auto found = std::ranges::find(writing_, cells, &IndexedList::cells);
                  if (found != writing_.end()) writing_.erase(writing_.begin(), found + 1);
                  if (on_visible) on_visible();
                }));
@@ -99,8 +97,7 @@ void CellBuffer::write_to_store(std::string header, LogIndex applied_index, Task
 
 void CellBuffer::reset(uint32_t generation) {
   space_.generation = generation;
-  buffered_.clear();
-  buffered_bytes_ = 0;
+  buffered_ = {};
   writing_.clear();
 }
 

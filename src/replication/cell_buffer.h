@@ -9,7 +9,7 @@
 namespace twinstore {
 
 // A replica's cells: recent writes in memory, over one generation in the disk's store. Buffering
-// coalesces writes to hot keys and hands the store few, large batches.
+// hands the store few, large batches.
 class CellBuffer {
  public:
   // `backlog` is that of the store's disk.
@@ -17,7 +17,8 @@ class CellBuffer {
              std::shared_ptr<ReadBacklog> backlog = std::make_shared<ReadBacklog>())
       : runtime_(runtime), store_(store), space_(space), backlog_(std::move(backlog)) {}
 
-  void put(std::string key, CellValue value);
+  // For adding writes.
+  [[nodiscard]] CellList& get_buffered() { return *buffered_.cells; }
 
   // Calls `done` with the latest value: inline unless the store needs I/O. A read that is cancelled while
   // it waits is dropped with `done`.
@@ -50,7 +51,7 @@ class CellBuffer {
   bool try_read(std::string_view key, CellValue& value);
   bool try_read_head(std::string_view key, std::optional<CellHead>& head);
   // Null unless the key has a write that the store does not show yet.
-  [[nodiscard]] const CellValue* find_recent_write(std::string_view key) const;
+  [[nodiscard]] const CellList::Write* find_recent_write(std::string_view key) const;
 
   // Hands the buffered writes to the store, atomically with `header`.
   void write_to_store(std::string header, LogIndex applied_index, Task on_visible);
@@ -66,14 +67,23 @@ class CellBuffer {
 
   [[nodiscard]] DiskStore& get_store() const { return store_; }
   // The writes that the store has not been given yet.
-  [[nodiscard]] const CellMap& get_buffered() const { return buffered_; }
+  [[nodiscard]] const CellList& get_buffered() const { return *buffered_.cells; }
   [[nodiscard]] CellSpace get_space() const { return space_; }
-  [[nodiscard]] size_t get_buffered_bytes() const { return buffered_bytes_; }
+  [[nodiscard]] size_t get_buffered_bytes() const { return buffered_.cells->get_bytes(); }
   [[nodiscard]] size_t get_unfinished_write_count() const { return writing_.size(); }
 
  private:
   using ValueCallback = std::function<void(CellValue)>;
   using HeadCallback = std::function<void(std::optional<CellHead>)>;
+
+  struct IndexedList {
+    [[nodiscard]] const CellList::Write* find_write(std::string_view key) const;
+
+    std::shared_ptr<CellList> cells = std::make_shared<CellList>();
+    // The latest of the first `indexed_count` writes. Reads extend it, so only an owner pays for it.
+    mutable absl::flat_hash_map<std::string_view, uint32_t> index;
+    mutable uint32_t indexed_count = 0;
+  };
 
   struct WaitingRead {
     std::string key;
@@ -88,12 +98,11 @@ class CellBuffer {
   DiskStore& store_;
   CellSpace space_;
   const std::shared_ptr<ReadBacklog> backlog_;
-  CellMap buffered_;
-  size_t buffered_bytes_ = 0;
+  IndexedList buffered_;
   bool is_exact_ = true;
   LogIndex entry_index_ = 0;
   // Batches that the store has not made visible yet, oldest first.
-  std::deque<std::shared_ptr<const CellMap>> writing_;
+  std::deque<IndexedList> writing_;
   // Few reads go to the store at a time, which bounds the memory of their values.
   std::multimap<WorkClass, WaitingRead> waiting_reads_;
   int waiting_counter_count_ = 0;

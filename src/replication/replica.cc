@@ -368,7 +368,7 @@ bool Replica::try_fill_gap(const GapEnd& end) {
 void Replica::put_salvaged_cell(const wire::Cell& cell) {
   header_.set_max_salvaged_version(
       std::max(header_.max_salvaged_version(), ByteReader(cell.value()).read_integer<uint64_t>()));
-  cells_.put(cell.key(), cell.value());
+  cells_.get_buffered().add_write(cell.key(), cell.value());
 }
 
 bool Replica::try_extend_lost_period() {

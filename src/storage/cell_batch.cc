@@ -6,21 +6,19 @@
 
 namespace twinstore {
 
-Result<std::shared_ptr<const SortedRun>> CellBatch::build_run(const CellMap& cells) {
-  std::vector<std::pair<std::string_view, const CellValue*>> sorted_cells;
-  sorted_cells.reserve(cells.size());
+Result<std::shared_ptr<const SortedRun>> CellBatch::build_run(const CellList& cells) {
+  const std::vector<const CellList::Write*> writes = cells.sort_latest_writes();
   size_t byte_count = 0;
-  for (const auto& [key, value] : cells) {
-    sorted_cells.emplace_back(key, &value);
-    byte_count += key.size() + (value && value->size() < kMinLargeValueBytes ? value->size() : 0);
+  for (const CellList::Write* write : writes) {
+    const size_t value_bytes = write->value.value_or("").size();
+    byte_count += write->key.size() + (value_bytes < kMinLargeValueBytes ? value_bytes : 0);
   }
-  std::ranges::sort(sorted_cells, {}, &decltype(sorted_cells)::value_type::first);
 
-  auto run = std::make_shared<SortedRun>(context_.run_bytes, cells.size(), byte_count);
+  const auto run = std::make_shared<SortedRun>(context_.run_bytes, writes.size(), byte_count);
   const bool has_values = values_.has_values(space_);
   std::vector<std::pair<std::string_view, CellValue>> index_rows;
-  for (const auto& [key, cell] : sorted_cells) {
-    const CellValue& value = *cell;
+  for (const CellList::Write* write : writes) {
+    const auto& [key, value] = *write;
     const bool may_be_indexed = has_values && values_.release_key(space_, key);
     if (value && is_large_value(key, *value)) {
       const Result<ValueExtent> extent = append_value(key, *value);

@@ -15,7 +15,7 @@ class CellBatch {
       : context_(context), values_(values), space_(space) {}
 
   // Syncs the large values, so that no flush can make a reference durable before its value.
-  Result<std::shared_ptr<const SortedRun>> build_run(const CellMap& cells);
+  Result<std::shared_ptr<const SortedRun>> build_run(const CellList& cells);
 
   [[nodiscard]] uint64_t get_large_value_bytes() const { return large_value_bytes_; }
 

@@ -170,7 +170,7 @@ Result<std::shared_ptr<Generation>> CellDatabase::open_generation(CellSpace spac
   return generations_->replace_generations({}, created).map([&] { return created; });
 }
 
-Result<> CellDatabase::add_cells(Generation& generation, const CellMap* cells,
+Result<> CellDatabase::add_cells(Generation& generation, const CellList* cells,
                                  std::shared_ptr<const VolumeHeader> header) {
   CellBatch batch(*context_, values_, generation.get_id().space);
   Result<std::shared_ptr<const SortedRun>> run;

@@ -149,7 +149,7 @@ class CellDatabase {
   Result<> write_batch(const StoreBatch& batch);
   Result<> remove_volume(VolumeId volume);
   Result<std::shared_ptr<Generation>> open_generation(CellSpace space);
-  Result<> add_cells(Generation& generation, const CellMap* cells,
+  Result<> add_cells(Generation& generation, const CellList* cells,
                      std::shared_ptr<const VolumeHeader> header);
   [[nodiscard]] uint64_t get_buffer_bytes() const;
   // The generation with the most unflushed bytes, if all together exceed `fraction` of the buffer.

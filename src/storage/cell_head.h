@@ -31,7 +31,7 @@ inline CellHead make_cell_head(std::string_view cell) {
 }
 
 // Empty if the cell is absent.
-inline std::optional<CellHead> find_cell_head(const std::optional<std::string>& cell) {
+inline std::optional<CellHead> find_cell_head(std::optional<std::string_view> cell) {
   return cell ? std::optional(make_cell_head(*cell)) : std::nullopt;
 }
 

@@ -69,10 +69,8 @@ CellStore::CellStore(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>&
 }
 
 void CellStore::write(StoreBatch batch, Task on_visible) {
-  size_t byte_count = sizeof(batch) + batch.header.size();
-  if (batch.cells) {
-    for (const auto& [key, value] : *batch.cells) byte_count += key.size() + (value ? value->size() : 0);
-  }
+  const size_t byte_count =
+      sizeof(batch) + batch.header.size() + (batch.cells ? batch.cells->get_bytes() : 0);
   if (backlog_bytes_ + byte_count > kMaxBacklogBytes) {
     return executor_.get_session().fail(fmt::format("cell write backlog exceeds {} bytes", kMaxBacklogBytes));
   }

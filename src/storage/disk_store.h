@@ -13,6 +13,7 @@
 #include "common/result.h"
 #include "common/runtime.h"
 #include "storage/cell_head.h"
+#include "storage/cell_list.h"
 #include "storage/disk_claim.h"
 #include "storage/encoding.h"
 
@@ -58,18 +59,13 @@ struct CellSpace {
 // The store may drop the cell once that is below its expiry timestamp.
 inline constexpr char kExpiringKeyPrefix = '\x01';
 
-// A missing value is an absent cell in a read, and a deletion in a write.
-using CellValue = std::optional<std::string>;
-// Unordered, since it is on the path of every write.
-using CellMap = absl::flat_hash_map<std::string, CellValue>;
-
 // Applied atomically, in field order.
 struct StoreBatch {
   CellSpace space;
   // Deletes every cell of this generation of the volume.
   std::optional<uint32_t> dropped_generation;
   // May be null.
-  std::shared_ptr<const CellMap> cells;
+  std::shared_ptr<const CellList> cells;
   // Replaces the volume's header.
   std::string header;
   // Once this batch is durable, the volume's log entries up to this index may be trimmed.

@@ -26,6 +26,7 @@ InFlightMessages::Id ReadServer::make_reply_id(ReadId id) const {
 void ReadServer::handle_read(NodeId sender, wire::Read& read, bool are_sums_final) {
   if (reads_.size() >= kMaxPendingReadCount) return;
   if (read.is_repeated() && owner_.node.in_flight.contains(make_reply_id({sender, read.read_id()}))) return;
+  if (are_sums_final && !read.is_repeated() && try_answer_at_once(sender, read)) return;
   const auto [entry, is_new] = reads_.try_emplace({sender, read.read_id()});
   // The first copy of a resent read is still in progress, and answers both.
   if (!is_new) return;
@@ -37,6 +38,24 @@ void ReadServer::handle_read(NodeId sender, wire::Read& read, bool are_sums_fina
   pending.rank = {pending.request.priority(), owner_.clock.generate_timestamp(), pending.request.read_id()};
   pending.memory = owner_.node.memory.make_reservation(static_cast<WorkClass>(pending.request.priority()));
   advance_read(pending);
+}
+
+bool ReadServer::try_answer_at_once(NodeId sender, const wire::Read& read) {
+  if (read.priority() != kCounterPriority || read.keys_size() > kMaxActiveKeyCount) return false;
+  constexpr size_t kMaxRecordBytes = MemoryBudget::kSmallBytes / kMaxActiveKeyCount;
+  wire::PeerMessage& message = owner_.node.reset_message(wire::PeerMessage::kReadReply);
+  wire::ReadReply& reply = *message.mutable_read_reply();
+  for (const std::string& key : read.keys()) {
+    if (key.front() == kExpiringKeyPrefix || owner_.locks.is_in_use(key) ||
+        !owner_.records.try_read(key, kMaxRecordBytes, *reply.add_records()))
+      return false;
+  }
+  if (!owner_.node.leases.has_leases(owner_.mirror.get_config())) return false;
+  reply.set_volume(owner_.volume);
+  reply.set_read_id(read.read_id());
+  const InFlightMessages::Id reply_id = make_reply_id({sender, read.read_id()});
+  owner_.node.in_flight.send_message(sender, {&reply_id, 1}, Lane::kData, message);
+  return true;
 }
 
 void ReadServer::advance_read(PendingRead& read) {
@@ -56,10 +75,7 @@ void ReadServer::advance_read(PendingRead& read) {
 }
 
 void ReadServer::lock_key(KeyRead& key) {
-  const std::string& name = key.read.request.keys(key.index);
-  // A first read releases its lock before read_key() returns, so no other request would notice it.
-  if (!key.is_reread && !owner_.locks.is_in_use(name)) return read_key(key);
-  key.add_lock(name, LockMode::kShared);
+  key.add_lock(key.read.request.keys(key.index), LockMode::kShared);
   if (owner_.locks.acquire(key)) return read_key(key);
   if (key.rank.priority == kCounterPriority) return;
   key.promotion_time = owner_.node.runtime.now() + kPromotionDelay;

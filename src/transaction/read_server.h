@@ -60,6 +60,8 @@ class ReadServer {
   };
 
   [[nodiscard]] InFlightMessages::Id make_reply_id(ReadId id) const;
+  // Answers a read that waits for nothing, without the state that waiting needs.
+  bool try_answer_at_once(NodeId sender, const wire::Read& read);
   void lock_key(KeyRead& key);
   void read_key(KeyRead& key);
   void read_record(KeyRead& key, WorkClass work_class);

@@ -41,6 +41,19 @@ CellValue make_cell(Timestamp version, std::string_view encoded_value) {
   return cell;
 }
 
+void add_record_write(CellList& cells, std::string_view key, Timestamp version,
+                      std::string_view encoded_value) {
+  if (encoded_value.empty()) return cells.add_write(key, std::nullopt);
+  std::array<char, kIntegerBytes> head{};
+  store_integer(head.data(), version);
+  cells.add_put(key, {head.data(), head.size()}, encoded_value);
+}
+
+void append_data_value(std::string& bytes, std::string_view data) {
+  bytes += kDataKind;
+  bytes += data;
+}
+
 RecordHead make_record_head(Timestamp version, std::string_view encoded_value) {
   if (encoded_value.empty()) return {};
   RecordHead head{.version = version, .cell_bytes = kIntegerBytes + encoded_value.size()};

@@ -21,8 +21,12 @@ struct RecordHead {
 
 size_t get_encoded_size(const v1::Value& value);
 void append_value(std::string& bytes, const v1::Value& value);
+void append_data_value(std::string& bytes, std::string_view data);
 // An empty `encoded_value` gives an absent cell.
 CellValue make_cell(Timestamp version, std::string_view encoded_value);
+// Adds that cell, or its deletion, without a copy in between.
+void add_record_write(CellList& cells, std::string_view key, Timestamp version,
+                      std::string_view encoded_value);
 
 RecordHead make_record_head(Timestamp version, std::string_view encoded_value);
 RecordHead decode_record_head(const std::optional<CellHead>& head);

@@ -9,8 +9,23 @@ namespace twinstore {
 
 size_t RecordView::get_recent_write_bytes(std::string_view key) const {
   if (const auto found = unapplied_.find(key); found != unapplied_.end()) return found->second->value.size();
-  const CellValue* cell = cells_.find_recent_write(key);
-  return cell != nullptr && *cell ? (*cell)->size() : 0;
+  const CellList::Write* write = cells_.find_recent_write(key);
+  return write != nullptr && write->value ? write->value->size() : 0;
+}
+
+bool RecordView::try_read(std::string_view key, size_t max_bytes, v1::Record& record) const {
+  CellValue cell;
+  if (const auto found = unapplied_.find(key); found != unapplied_.end()) {
+    if (found->second->value.size() > max_bytes) return false;
+    cell = make_cell(found->second->version, found->second->value);
+  } else if (const CellList::Write* write = cells_.find_recent_write(key)) {
+    if (write->value && write->value->size() > max_bytes) return false;
+    cell = write->value;
+  } else if (!cells_.get_store().try_read(cells_.get_space(), key, cell)) {
+    return false;
+  }
+  record = decode_record(std::move(cell));
+  return true;
 }
 
 void RecordView::begin_add(std::string_view key, int64_t delta, Task done) {

@@ -36,6 +36,8 @@ class RecordView {
   [[nodiscard]] bool is_disk_busy(Duration remaining_time) const {
     return cells_.is_disk_busy(remaining_time);
   }
+  // Fails if the record needs I/O, or is a recent write above `max_bytes`.
+  bool try_read(std::string_view key, size_t max_bytes, v1::Record& record) const;
   // Whether read() needs I/O, and whether read_head() does.
   [[nodiscard]] bool needs_disk_read(std::string_view key) const {
     CellValue cell;

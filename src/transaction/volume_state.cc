@@ -45,7 +45,7 @@ void VolumeState::apply_commit(const wire::Commit& commit, CellBuffer& cells) {
     max_earlier_timestamp_ = max_timestamp_;
   }
   for (const RecordWrite& write : WriteList(commit)) {
-    cells.put(std::string(write.key), make_cell(write.version, write.value));
+    add_record_write(cells.get_buffered(), write.key, write.version, write.value);
     if (write.is_outcome) snapshots_.record_outcome(write.key, write.version, write.value);
   }
   snapshots_.record_commit(commit.mutations(), commit.timestamp());

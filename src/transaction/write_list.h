@@ -2,8 +2,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <forward_list>
-
 #include "common/ids.h"
 #include "twinstore/wire/transaction.pb.h"
 
@@ -29,11 +27,9 @@ class WriteList {
   [[nodiscard]] auto end() const { return writes_.end(); }
 
  private:
-  std::string_view store_value(const v1::Value& value);
-
-  absl::InlinedVector<RecordWrite, 3> writes_;
+  absl::InlinedVector<RecordWrite, 2> writes_;
   // The keys and values that the commit does not hold.
-  std::forward_list<std::string> generated_bytes_;
+  std::string generated_bytes_;
 };
 
 }  // namespace twinstore

@@ -11,8 +11,7 @@ namespace {
 class CellCacheTest : public testing::Test {
  protected:
   void write_cell(const std::string& key, CellValue value, CellSpace space = kSpace) {
-    cache_.apply_batch(
-        {.space = space, .cells = std::make_shared<CellMap>(CellMap{{key, std::move(value)}})});
+    cache_.apply_batch({.space = space, .cells = make_cell_list({{key, std::move(value)}})});
   }
 
   CellValue find_cell(const std::string& key, CellSpace space = kSpace) {

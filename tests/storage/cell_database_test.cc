@@ -64,8 +64,7 @@ TEST_F(CellDatabaseTest, ManifestOfSeveralBlocksPassesVerification) {
   flush_cells();
   TableSet& tables = *database_.get_generations().find_generation(kSpace)->get_view()->tables;
   for (int index = 0; tables.find_manifest().value().size < 100'000; ++index) {
-    const auto cells =
-        std::make_shared<CellMap>(CellMap{{make_key(index) + std::string(1000, 'k'), "value"}});
+    const auto cells = make_cell_list({{make_key(index) + std::string(1000, 'k'), "value"}});
     write_mutation(StoreBatch{.space = kSpace, .cells = cells});
     flush_cells();
     ASSERT_TRUE(verify_cell_manifest(database_));
@@ -75,7 +74,7 @@ TEST_F(CellDatabaseTest, ManifestOfSeveralBlocksPassesVerification) {
 class ReclaimerPinTest : public CellDatabaseTest {
  protected:
   void write_large_value(CellSpace space) {
-    const auto cells = std::make_shared<CellMap>(CellMap{{make_key(0), generate_bytes(++seed_, 100'000)}});
+    const auto cells = make_cell_list({{make_key(0), generate_bytes(++seed_, 100'000)}});
     write_mutation(StoreBatch{.space = space, .cells = cells});
   }
 

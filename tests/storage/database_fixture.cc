@@ -33,8 +33,7 @@ void DatabaseFixture::write_mutation(const CellMutation& mutation) {
 }
 
 void DatabaseFixture::write_cells(CellSpace space, CellMap cells) {
-  write_mutation(
-      StoreBatch{.space = space, .cells = std::make_shared<CellMap>(std::move(cells)), .header = "header"});
+  write_mutation(StoreBatch{.space = space, .cells = make_cell_list(cells), .header = "header"});
 }
 
 void DatabaseFixture::write_cells(int first_index, int count, size_t value_bytes) {

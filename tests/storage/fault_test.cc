@@ -141,7 +141,7 @@ TEST_F(StoreFaultTest, FullDiskFailsAndKeepsAcknowledgedEntries) {
 TEST_F(StoreFaultTest, FlushToFullDiskFailsAndKeepsEarlierCells) {
   write_cells(1, {{"key", "old"}});
   set_faults({.capacity_bytes = get_store().get_health().used_bytes + 50000});
-  const auto cells = std::make_shared<CellMap>(CellMap{{"key", generate_bytes(1, 100000)}});
+  const auto cells = make_cell_list({{"key", generate_bytes(1, 100000)}});
   get_store().write({.space = {1, 0}, .cells = cells, .header = "new"}, [] {});
   get_store().flush(1, [] { ADD_FAILURE(); });
   EXPECT_THAT(wait_for_failure(), HasSubstr("No space"));
@@ -190,8 +190,7 @@ TEST_F(StoreFaultTest, FreesSpaceOfRecordsThatAreDeletedDuringReads) {
   set_faults({.latency_ms = 50});
   int read_count = 0;
   int finished_count = 0;
-  get_store().write({.space = {2, 0}, .cells = std::make_shared<CellMap>(deletions), .header = "header"},
-                    [] {});
+  get_store().write({.space = {2, 0}, .cells = make_cell_list(deletions), .header = "header"}, [] {});
   wait_until([&] {
     while (read_count < finished_count + 4) {
       get_store().read({2, 0}, std::to_string(read_count++ % kCellCount), WorkClass::kCounter,
@@ -304,7 +303,7 @@ TEST_F(StoreFaultTest, SnapshotMayOutliveStore) {
 TEST_F(StoreFaultTest, CellBacklogSpacesLogWrites) {
   const auto start = std::chrono::steady_clock::now();
   append_entries(1, 1, 1);
-  const auto cells = std::make_shared<CellMap>(CellMap{{"key", std::string(1 << 20, 'v')}});
+  const auto cells = make_cell_list({{"key", std::string(1 << 20, 'v')}});
   for (int index = 0; index < 300; ++index) get_store().write({.space = {1, 0}, .cells = cells}, [] {});
   append_entries(1, 2, 2);
   EXPECT_GE(std::chrono::steady_clock::now() - start, 200ms);

@@ -37,9 +37,7 @@ class FullDiskTest : public StoreFixture {
         const std::string key = fmt::format("{:08x}", seed_ * 2654435761U);
         cells[key] = expected_[volume][key] = generate_bytes(seed_, value_bytes);
       }
-      get_store().write(
-          {.space = {volume, 0}, .cells = std::make_shared<CellMap>(std::move(cells)), .header = "header"},
-          [] {});
+      get_store().write({.space = {volume, 0}, .cells = make_cell_list(cells), .header = "header"}, [] {});
     }
     const auto is_flushed = std::make_shared<bool>(false);
     // Their callbacks run in order.

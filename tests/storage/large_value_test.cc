@@ -37,7 +37,8 @@ class LargeValueTest : public StoreFixture {
     for (const auto& [key, new_value] : *changes) cells[key] = new_value;
     absl::erase_if(cells, [](const auto& cell) { return !cell.second; });
     wait_for_task([&](Task done) {
-      get_store().write({.space = {volume, 0}, .cells = changes, .header = "header"}, std::move(done));
+      get_store().write({.space = {volume, 0}, .cells = make_cell_list(*changes), .header = "header"},
+                        std::move(done));
     });
     return cells;
   }

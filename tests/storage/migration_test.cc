@@ -179,10 +179,8 @@ TEST_P(MigrationTest, FinishesOnAFullDiskThroughPowerLossesAndIoErrors) {
     const VolumeId volume = 1 + (random() % kVolumeCount);
     const std::string key = make_key(static_cast<int>(51 + (random() % (kKeyCount - 51))));
     const CellValue value = random() % 2 == 0 ? CellValue(generate_bytes(crash_count, 10)) : std::nullopt;
-    get_store().write({.space = {volume, kGeneration},
-                       .cells = std::make_shared<CellMap>(CellMap{{key, value}}),
-                       .header = "header"},
-                      [] {});
+    get_store().write(
+        {.space = {volume, kGeneration}, .cells = make_cell_list({{key, value}}), .header = "header"}, [] {});
     wait_for_task([&](Task done) { get_store().flush(volume, std::move(done)); });
     value ? void(cells_[volume][key] = value) : void(cells_[volume].erase(key));
     // The first error ends the process at an arbitrary operation.

@@ -67,7 +67,7 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
       const size_t size = draw_below(10) == 0 ? draw_below(30000) : draw_below(20);
       (*cells)[draw_key()] = draw_below(5) == 0 ? CellValue() : generate_bytes(random_(), size);
     }
-    if (!cells->empty()) batch.cells = cells;
+    if (!cells->empty()) batch.cells = make_cell_list(*cells);
     cells_[batch.space.volume].add_change([batch](CellModel& model) { model.apply_batch(batch); });
     get_store().write(std::move(batch), [] {});
   }

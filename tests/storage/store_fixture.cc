@@ -97,7 +97,7 @@ void StoreFixture::append_entries(VolumeId volume, LogIndex first, LogIndex last
 
 void StoreFixture::write_cells(VolumeId volume, CellMap cells, LogIndex applied_index) {
   get_store().write({.space = {volume, 0},
-                     .cells = std::make_shared<CellMap>(std::move(cells)),
+                     .cells = make_cell_list(cells),
                      .header = "header",
                      .applied_index = applied_index},
                     [] {});

@@ -39,7 +39,9 @@ struct CellModel {
     VolumeModel& volume = volumes[batch.space.volume];
     if (batch.dropped_generation) volume.generations.erase(*batch.dropped_generation);
     CellMap& cells = volume.generations[batch.space.generation];
-    for (const auto& [key, value] : batch.cells ? *batch.cells : CellMap()) cells[key] = value;
+    if (batch.cells) {
+      for (const auto& [key, value] : *batch.cells) cells[std::string(key)] = value;
+    }
     absl::erase_if(cells, [](const auto& cell) { return !cell.second; });
     volume.header = batch.header;
     volume.applied_index = batch.applied_index;

@@ -109,8 +109,7 @@ TEST_F(TransferTest, LaterFlushesDoNotRewriteIngestedTables) {
   ASSERT_GE(tables.size(), 2);
   // Small flushes that span the target's keys, until a compaction has deleted the first one's table.
   const auto write_to_target = [this] {
-    get_store().write({.space = kTarget, .cells = std::make_shared<CellMap>(CellMap{{"00000", "new"}})},
-                      [] {});
+    get_store().write({.space = kTarget, .cells = make_cell_list({{"00000", "new"}})}, [] {});
     wait_for_task([this](Task done) { get_store().flush(kTarget.volume, std::move(done)); });
   };
   write_to_target();
@@ -248,9 +247,7 @@ TEST_F(TransferTest, DeletionCancelsIngestionAndFreesItsSpace) {
 TEST_F(TransferTest, EarlierDeletionIsDurableBeforeTheCopy) {
   options_.reclaim_interval = 24h;
   restart_process();
-  get_store().write(
-      {.space = kTarget, .cells = std::make_shared<CellMap>(CellMap{{"old", "value"}}), .header = "old"},
-      [] {});
+  get_store().write({.space = kTarget, .cells = make_cell_list({{"old", "value"}}), .header = "old"}, [] {});
   write_cells(kSource.volume, {{"new", "value"}});
   const auto chunks = export_chunks();
   get_store().write({.space = {kTarget.volume, 0}, .dropped_generation = kTarget.generation, .header = "new"},
@@ -273,9 +270,7 @@ TEST_F(TransferTest, EarlierHeaderIsDurableBeforeTheCopy) {
 TEST_F(TransferTest, IngestedPhotoIsFreedWhenOverwritten) {
   write_cells(kSource.volume, {{"photo", generate_bytes(1, 2'000'000)}});
   ingest_chunks(export_chunks());
-  get_store().write(
-      {.space = kTarget, .cells = std::make_shared<CellMap>(CellMap{{"photo", "none"}}), .header = "new"},
-      [] {});
+  get_store().write({.space = kTarget, .cells = make_cell_list({{"photo", "none"}}), .header = "new"}, [] {});
   wait_until([this] { return find_files(get_disk_path("cells"), ".values").size() == 1; });
   EXPECT_EQ(read_cell(kTarget, "photo"), "none");
 }

@@ -44,7 +44,7 @@ CellPage override_page(CellPage base, CellPage changes) {
 RecordSnapshot::RecordSnapshot(const CellBuffer& cells, std::string_view start_key, std::string_view end_key)
     : store_(cells.get_store()), space_(cells.get_space()) {
   for (const auto& [key, cell] : cells.get_buffered()) {
-    if (start_key <= key && key < end_key) changes_.emplace(key, Change{.cell = std::make_optional(cell)});
+    if (start_key <= key && key < end_key) write(key, CellValue(cell));
   }
   store_.create_snapshot(space_, lifetime_.bind([this](std::shared_ptr<const StoreSnapshot> stored) {
     stored_ = std::move(stored);

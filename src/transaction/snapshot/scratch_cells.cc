@@ -13,9 +13,7 @@ void ScratchCells::write(CellMap cells, Task on_visible) {
   // A store lists only the volumes whose header is not empty.
   wire::ReplicaHeader header;
   header.set_generation(space_.generation);
-  store_.write({.space = space_,
-                .cells = std::make_shared<const CellMap>(std::move(cells)),
-                .header = header.SerializeAsString()},
+  store_.write({.space = space_, .cells = make_cell_list(cells), .header = header.SerializeAsString()},
                std::move(on_visible));
 }
 
