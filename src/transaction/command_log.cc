@@ -14,7 +14,6 @@ constexpr size_t kMaxBatchBytes = 32 << 10;
 
 CommandLog::CommandLog(Runtime& runtime, Mirror& mirror, Proposer propose)
     : runtime_(runtime),
-      mirror_(mirror),
       propose_(propose ? std::move(propose)
                        : [&mirror](std::string commands) { mirror.propose(std::move(commands)); }),
       phase_(kTickInterval * (mirror.get_volume() % (kLazyFlushInterval / kTickInterval))) {}

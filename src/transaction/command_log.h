@@ -28,7 +28,6 @@ class CommandLog {
   void flush();
 
   Runtime& runtime_;
-  Mirror& mirror_;
   const Proposer propose_;
   // Of the lazy proposals.
   const Duration phase_;

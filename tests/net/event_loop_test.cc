@@ -9,7 +9,7 @@
 namespace twinstore {
 namespace {
 
-TEST(EventLoop, RunsPostedTasksThenEndOfTurnTasksThenNextTurn) {
+TEST(EventLoop, RunsAShortChainOfPostedTasksBeforeEndOfTurnTasks) {
   EventLoop loop;
   std::string order;
   loop.schedule(0s, [&] {
@@ -21,7 +21,23 @@ TEST(EventLoop, RunsPostedTasksThenEndOfTurnTasksThenNextTurn) {
     loop.post([&] { order += 'b'; });
   });
   ASSERT_TRUE(loop.run_until([&] { return order.size() == 4; }, 60s));
-  EXPECT_EQ(order, "aben");
+  EXPECT_EQ(order, "abne");
+}
+
+TEST(EventLoop, EndlessChainOfPostedTasksDoesNotHoldBackEndOfTurnTasks) {
+  EventLoop loop;
+  int posted_count = 0;
+  std::optional<int> count_at_end_of_turn;
+  const Task repost = [&] {
+    ++posted_count;
+    loop.post(repost);
+  };
+  loop.schedule(0s, [&] {
+    loop.post_at_end_of_turn([&] { count_at_end_of_turn = posted_count; });
+    loop.post(repost);
+  });
+  ASSERT_TRUE(loop.run_until([&] { return count_at_end_of_turn.has_value(); }, 60s));
+  EXPECT_LT(*count_at_end_of_turn, 10);
 }
 
 TEST(EventLoop, HungBlockingWorkDelaysNeitherWorkersNorDestruction) {

@@ -98,7 +98,7 @@ std::pair<ValueId, std::string_view> decode_staging_command(std::string_view mes
 // Version 0 keeps a snapshot from omitting the cell.
 void apply_staging_command(std::string_view message, CellBuffer& cells) {
   const auto [id, value] = decode_staging_command(message);
-  cells.put(make_staged_key(id), make_cell(0, value));
+  add_record_write(cells.get_buffered(), make_staged_key(id), 0, value);
 }
 
 void StagedValueLoader::add_command(std::string_view message) {
