@@ -420,7 +420,7 @@ Result<> CellDatabase::truncate_space(CellSpace space, const std::string& start_
     CellMap deletions;
     for (; cursor->is_valid() && deletions.size() < kBatchCellCount; cursor->advance())
       deletions.emplace(cursor->get_cell_key(), std::nullopt);
-    TWINSTORE_TRY_IO(add_cells(*generation, &deletions, nullptr));
+    TWINSTORE_TRY_IO(add_cells(*generation, make_cell_list(deletions).get(), nullptr));
     TWINSTORE_TRY_IO(limit_buffered_bytes());
   }
   return check_result(cursor->get_status());

@@ -44,7 +44,7 @@ Result<> move_large_values(CellBatch batch, Rows& rows) {
         !find_reference(cell_key, *value))
       cells.emplace(cell_key, std::move(value));
   }
-  const auto run = batch.build_run(cells);
+  const auto run = batch.build_run(*make_cell_list(cells));
   TWINSTORE_TRY_IO(run);
   for (const auto cursor = (*run)->create_cursor(get_data_range()); cursor->is_valid(); cursor->advance())
     rows[std::string(cursor->get_row().key)] = cursor->get_value();
