@@ -19,7 +19,9 @@ class CommitLogTest : public ScenarioTest {
   }
 
   // The node that receives a request coordinates it, and its records hold their values.
-  [[nodiscard]] virtual CommitLimits get_commit_limits() const { return {.min_staged_bytes = SIZE_MAX, .max_partner_bytes = 0}; }
+  [[nodiscard]] virtual CommitLimits get_commit_limits() const {
+    return {.min_staged_bytes = SIZE_MAX, .max_partner_bytes = 0};
+  }
   [[nodiscard]] virtual AdmissionLaw get_admission_law() const { return AdmissionLaw::kWindow; }
 
   // A node of `site` that holds no copy of `volume`, so that faults affect its messages to the owner.

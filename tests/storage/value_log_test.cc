@@ -149,7 +149,9 @@ TEST_F(ValueLogTest, HolesOfOneGenerationDoNotReachAnother) {
   auto cells = std::make_shared<CellMap>();
   for (uint64_t number = 1; number <= 3; ++number) (*cells)[std::to_string(number)] = make_cell(number);
   wait_for_task([&](Task done) {
-    get_store().write({.space = {kVolume, 1}, .cells = make_cell_list(*cells), .header = "header", .applied_index = 6}, done);
+    get_store().write(
+        {.space = {kVolume, 1}, .cells = make_cell_list(*cells), .header = "header", .applied_index = 6},
+        done);
   });
   put_values(4, 30);
   wait_until([&] { return get_first_index() > 6; });
