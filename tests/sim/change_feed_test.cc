@@ -133,7 +133,10 @@ class AbortedAddTest : public ScenarioTest, public testing::WithParamInterface<D
 INSTANTIATE_TEST_SUITE_P(Steps, AbortedAddTest, testing::Values<Duration>(0s, -60s));
 
 TEST_P(AbortedAddTest, FeedWithholdsNoChangeAfterAConcurrentAddTimesOut) {
-  start_cluster({.keyspaces = {{"north", kNorth, 8}, {"south", kSouth, 1}}, .scrub_interval = 24h});
+  // A partner's Locks would not cross the link.
+  start_cluster({.keyspaces = {{"north", kNorth, 8}, {"south", kSouth, 1}},
+                 .commit_limits = {.max_partner_bytes = 0},
+                 .scrub_interval = 24h});
   Client& client = get_cluster().add_client(kNorth);
   v1::ReadChangesRequest read;
   read.set_prefix("north/");

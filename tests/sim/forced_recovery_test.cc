@@ -505,7 +505,11 @@ class SingleDomainRecoveryTest : public ForcedRecoveryTest {
   static constexpr NodeId kCoordinator = 4;
 
   void SetUp() override {
-    start_cluster({.seed = GetParam(), .nodes_per_site = 2, .groups_per_site = 2, .copies_per_site = 2});
+    start_cluster({.seed = GetParam(),
+                   .nodes_per_site = 2,
+                   .groups_per_site = 2,
+                   .copies_per_site = 2,
+                   .commit_limits = {.max_partner_bytes = 0}});
     ASSERT_TRUE(put_text("valid"));
     run_for(2s);
   }

@@ -6,7 +6,8 @@ namespace {
 
 class OverwriteTest : public ScenarioTest {
  protected:
-  void SetUp() override { start_cluster(1); }
+  // The faults select the commit log of the node that receives a request.
+  void SetUp() override { start_cluster({.copies_per_site = 1, .commit_limits = {.max_partner_bytes = 0}}); }
 
   // Keeps the outcome of the first commit unknown, and its timestamp tentative.
   FaultId hold_first_commit() { return hold_commits(get_coordinator()); }

@@ -12,8 +12,11 @@ class SingleDomainTest : public ScenarioTest {
 
   // Two disks in each site, so that each holds every volume and commit log.
   void start_four_disks(uint64_t seed) {
-    start_cluster(
-        ClusterOptions{.seed = seed, .nodes_per_site = 2, .groups_per_site = 2, .copies_per_site = 2});
+    start_cluster(ClusterOptions{.seed = seed,
+                                 .nodes_per_site = 2,
+                                 .groups_per_site = 2,
+                                 .copies_per_site = 2,
+                                 .commit_limits = {.max_partner_bytes = 0}});
     former_owner_ = get_owner();
     survivor_ = get_south_member();
   }

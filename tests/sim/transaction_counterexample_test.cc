@@ -7,7 +7,8 @@ namespace {
 
 class TransactionCounterexample : public ScenarioTest {
  protected:
-  void SetUp() override { start_cluster(1); }
+  // The faults select the commit log of the node that receives a request.
+  void SetUp() override { start_cluster({.copies_per_site = 1, .commit_limits = {.max_partner_bytes = 0}}); }
 
   // Messages between it and the owners cross the network, so that faults affect them.
   NodeId find_node_without_ownership() {
