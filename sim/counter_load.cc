@@ -6,16 +6,35 @@ namespace twinstore::sim {
 namespace {
 
 constexpr Duration kTimeout = 3s;
+constexpr Duration kBatchTimeout = 10s;
+constexpr int kBatchRecordCount = 100;
 // How soon a client that ignores the retry delay starts again, and how often.
 constexpr Duration kStormRetryDelay = 50ms;
 constexpr int kMaxStormRetryCount = 3;
 
+template <typename Response>
+const Error* find_error(const Result<Response>& result) {
+  return result ? nullptr : &result.error();
+}
+
+// The history checker identifies a write by its value.
+void add_unique_put(v1::CommitRequest& commit, const std::string& key, size_t value_bytes) {
+  add_put(commit, key, fmt::format("{:-<{}}", commit.transaction_id(), value_bytes));
+}
+
 }  // namespace
 
-CounterLoad::CounterLoad(Cluster& cluster, CounterLoadOptions options)
-    : cluster_(cluster), world_(cluster.get_world()), random_(world_.get_random()), options_(options) {
+Duration CounterLoad::Counts::compute_percentile(double fraction) const {
+  std::vector<Duration> latencies = success_latencies;
+  latencies.resize(started_count, Duration::max());
+  std::ranges::sort(latencies);
+  return latencies.at(static_cast<size_t>(fraction * (started_count - 1)));
+}
+
+CounterLoad::CounterLoad(Scenario& scenario, CounterLoadOptions options)
+    : scenario_(scenario), world_(scenario.get_world()), random_(world_.get_random()), options_(options) {
   for (int index = 0; index < options.office_count; ++index)
-    clients_.push_back(&cluster.add_client(index % 2));
+    clients_.push_back(&scenario.add_client({}, index % 2));
 }
 
 template <typename Response>
@@ -30,67 +49,133 @@ void CounterLoad::send_request(const Sender<Response>& send, Time deadline, int 
   });
 }
 
-void CounterLoad::start_transaction(Counts& counts, const Task& done) {
+CounterLoad::Finish CounterLoad::begin_call(Counts Phase::* kind) {
+  ++call_count_;
+  Counts& counts = phases_.back().*kind;
   ++counts.started_count;
-  Client& client = *random_.choose(clients_);
-  const std::string prefix =
-      fmt::format("{}/{{c{}}}/", random_.choose(cluster_.get_options().keyspaces).name, ++transaction_count_);
-  v1::GetRequest read;
-  v1::CommitRequest commit;
-  commit.set_transaction_id(client.generate_transaction_id());
-  for (const std::string& key : {prefix + "license", prefix + "receipt"}) {
-    read.add_keys(key);
-    add_condition(commit, key, 0);
-    add_put(commit, key, std::string(options_.value_bytes, 'v'));
-  }
-  if (random_.draw_chance(options_.photo_probability))
-    add_put(commit, prefix + "photo", std::string(random_.draw_logarithmic_duration(10us, 600us) / 1ns, 'p'));
-
-  const auto finish = [&counts, done](const auto& result) {
-    if (result) {
-      ++counts.committed_count;
-    } else {
-      ++(result.error().code == ErrorCode::kResourceExhausted ? counts.refused_count
-                                                              : counts.timed_out_count);
+  return [this, kind, &counts, start_time = world_.now()](const Error* error) {
+    if (error != nullptr) {
+      ++(error->code == ErrorCode::kResourceExhausted ? counts.refused_count : counts.timed_out_count);
+      return;
     }
-    done();
+    ++counts.succeeded_count;
+    counts.success_latencies.push_back(world_.now() - start_time);
+    if (current_phase_ != nullptr) ++(current_phase_->*kind).goodput_per_second;
   };
+}
+
+std::string CounterLoad::draw_keyspace() {
+  return random_.choose(scenario_.get_cluster().get_options().keyspaces).name;
+}
+
+void CounterLoad::start_transaction(const Finish& finish) {
+  RecordingClient& client = *random_.choose(clients_);
+  const std::string prefix = fmt::format("{}/{{c{}}}/", draw_keyspace(), call_count_);
+  const std::vector keys = {prefix + "license", prefix + "receipt"};
+  v1::CommitRequest commit;
+  commit.set_transaction_id(client.get_client().generate_transaction_id());
+  for (const std::string& key : keys) {
+    add_condition(commit, key, 0);
+    add_unique_put(commit, key, options_.value_bytes);
+  }
+  if (random_.draw_chance(options_.photo_probability)) {
+    const double size = static_cast<double>(options_.max_photo_bytes) / std::pow(60, random_.draw_fraction());
+    add_unique_put(commit, prefix + "photo", static_cast<size_t>(size));
+  }
+  if (random_.draw_chance(options_.hot_key_probability))
+    add_increment(commit, scenario_.get_cluster().get_options().keyspaces.back().name + "/number", 1, true);
+
   const Time deadline = world_.now() + kTimeout;
-  send_request<v1::GetResponse>(std::bind_front(&Client::get, &client, read), deadline, 0,
+  send_request<v1::GetResponse>(std::bind_front(&RecordingClient::get, &client, keys), deadline, 0,
                                 [=, this, &client](const Result<v1::GetResponse>& response) {
-                                  if (!response) return finish(response);
+                                  if (!response) return finish(&response.error());
                                   send_request<v1::CommitResponse>(
-                                      std::bind_front(&Client::commit, &client, commit), deadline, 0, finish);
+                                      std::bind_front(&RecordingClient::commit, &client, commit), deadline, 0,
+                                      [finish](const auto& result) { finish(find_error(result)); });
                                 });
 }
 
-const CounterLoad::Counts& CounterLoad::run_phase(double transactions_per_second, Duration duration) {
-  Counts& counts = phases_.emplace_back();
-  const Time end = world_.now() + duration;
-  while (!world_.get_violation()) {
+void CounterLoad::start_lookup(const Finish& finish) {
+  RecordingClient& client = *random_.choose(clients_);
+  const std::string keyspace = draw_keyspace();
+  client.get({fmt::format("{}/{{c{}}}/license", keyspace, random_.draw_index(call_count_))},
+             {.timeout = kTimeout}, [finish](const auto& result) { finish(find_error(result)); });
+}
+
+void CounterLoad::start_search(const Finish& finish) {
+  v1::ScanRequest scan;
+  scan.set_prefix(fmt::format("{}/name/{}", draw_keyspace(), call_count_));
+  scan.set_limit(20);
+  random_.choose(clients_)->scan(scan, {.timeout = kTimeout},
+                                 [finish](const auto& result) { finish(find_error(result)); });
+}
+
+void CounterLoad::start_batch(const Finish& finish) {
+  RecordingClient& client = *random_.choose(clients_);
+  const std::string keyspace = draw_keyspace();
+  v1::CommitRequest commit;
+  commit.set_transaction_id(client.get_client().generate_transaction_id());
+  for (int index = 0; index < kBatchRecordCount; ++index)
+    add_unique_put(commit, fmt::format("{}/{{b{}}}/{}", keyspace, call_count_ % 64, index),
+                   options_.value_bytes);
+  client.commit(commit, {WorkClass::kBatch, kBatchTimeout},
+                [finish](const auto& result) { finish(find_error(result)); });
+}
+
+const CounterLoad::Phase& CounterLoad::run_phase(const ByKind<double>& rates, Duration duration,
+                                                 const std::function<bool()>& is_done) {
+  const std::array sources = {
+      std::tuple(rates.transactions, &Phase::transactions, &CounterLoad::start_transaction),
+      std::tuple(rates.lookups, &Phase::lookups, &CounterLoad::start_lookup),
+      std::tuple(rates.searches, &Phase::searches, &CounterLoad::start_search),
+      std::tuple(rates.batches, &Phase::batches, &CounterLoad::start_batch)};
+  const double total_rate = rates.transactions + rates.lookups + rates.searches + rates.batches;
+  Phase& phase = *(current_phase_ = &phases_.emplace_back());
+  const Time start = world_.now();
+  while (!world_.get_violation() && !(is_done && is_done())) {
     const auto interval =
-        std::chrono::ceil<Duration>(-std::log1p(-random_.draw_fraction()) / transactions_per_second * 1s);
-    world_.run_for(std::min(interval, end - world_.now()));
-    if (world_.now() >= end) break;
-    start_transaction(counts, [] {});
+        std::chrono::ceil<Duration>(-std::log1p(-random_.draw_fraction()) / total_rate * 1s);
+    world_.run_for(std::min(interval, start + duration - world_.now()));
+    if (world_.now() >= start + duration) break;
+    double position = random_.draw_fraction() * total_rate;
+    for (const auto& [rate, kind, start_call] : sources) {
+      if (position >= 0 && position < rate) (this->*start_call)(begin_call(kind));
+      position -= rate;
+    }
   }
-  return counts;
+  current_phase_ = nullptr;
+  for (const auto& [rate, kind, start_call] : sources)
+    (phase.*kind).goodput_per_second /= (world_.now() - start) / 1.0s;
+  return phase;
+}
+
+ClientStatistics CounterLoad::sum_client_statistics() const {
+  ClientStatistics sum;
+  for (const RecordingClient* client : clients_) {
+    sum.busy_reply_count += client->get_client().get_statistics().busy_reply_count;
+    sum.hedge_count += client->get_client().get_statistics().hedge_count;
+  }
+  return sum;
 }
 
 double CounterLoad::measure_capacity(int client_count, Duration duration) {
-  Counts& counts = phases_.emplace_back();
-  const Time end = world_.now() + kTimeout + duration;
-  for (int index = 0; index < client_count; ++index) run_closed_loop(counts, end);
-  world_.run_for(kTimeout);
-  const int earlier_count = counts.committed_count;
+  const Counts& counts = phases_.emplace_back().transactions;
+  const Time end = world_.now() + 1s + duration;
+  for (int index = 0; index < client_count; ++index) run_closed_loop(end);
+  world_.run_for(1s);
+  const int earlier_count = counts.succeeded_count;
   world_.run_for(duration);
-  const double capacity = (counts.committed_count - earlier_count) / (duration / 1.0s);
+  const double capacity = (counts.succeeded_count - earlier_count) / (duration / 1.0s);
   world_.run_for(kTimeout);
   return capacity;
 }
 
-void CounterLoad::run_closed_loop(Counts& counts, Time end) {
-  if (world_.now() < end) start_transaction(counts, [=, this, &counts] { run_closed_loop(counts, end); });
+void CounterLoad::run_closed_loop(Time end) {
+  if (world_.now() >= end) return;
+  start_transaction([this, end, finish = begin_call(&Phase::transactions)](const Error* error) {
+    finish(error);
+    run_closed_loop(end);
+  });
 }
 
 }  // namespace twinstore::sim

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kReadTimeout = 2s;
+constexpr size_t kReadKeyCount = 400;
 constexpr Duration kStartTimeout = 20s;
 constexpr Duration kSettleTimeout = 20s;
 
@@ -152,13 +153,13 @@ void Scenario::require_recovery() {
 void Scenario::require_valid_history() {
   const std::vector<std::string> keys = history_.get_written_keys();
   if (keys.empty()) return;
-  require_by_polling(
-      "the written keys cannot be read",
-      [&] {
-        return wait_for_call<v1::GetResponse>([&](auto done) { clients_.front().get(keys, {}, done); })
-            .has_value();
-      },
-      kFailoverTimeout);
+  for (size_t first = 0; first < keys.size(); first += kReadKeyCount) {
+    const std::span part = std::span(keys).subspan(first, std::min(kReadKeyCount, keys.size() - first));
+    const auto read_part = [&](auto done) { clients_.front().get({part.begin(), part.end()}, {}, done); };
+    require_by_polling(
+        "the written keys cannot be read",
+        [&] { return wait_for_call<v1::GetResponse>(read_part).has_value(); }, kFailoverTimeout);
+  }
   run_history_checker();
 }
 

@@ -133,6 +133,14 @@ ClassResults sum_phase_results(Workload& workload, std::string_view phase_name, 
   return sum;
 }
 
+void report_answered_share(Drill& drill, const std::string& phase_name) {
+  const ClassResults counters = sum_phase_results(drill.get_workload(), phase_name, TrafficClass::kCounter);
+  const uint64_t unanswered_count = counters.timed_out_count + counters.error_count;
+  drill.report_speed_promise(phase_name + ": under 0.1% of transactions end without a result or a busy reply",
+                             1000 * unanswered_count < counters.scheduled_count,
+                             fmt::format("{} of {}", unanswered_count, counters.scheduled_count));
+}
+
 void report_capacity(Drill& drill, const Capacity& capacity) {
   for (const auto& [name, rate] : {std::pair("counter", capacity.counter),
                                    {"batch", capacity.batch},

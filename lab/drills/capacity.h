@@ -35,6 +35,9 @@ double measure_goodput(Workload& workload, TrafficClass traffic_class, Duration 
 
 // The sum over the phases with this name.
 ClassResults sum_phase_results(Workload& workload, std::string_view phase_name, TrafficClass traffic_class);
+// Promises that under 0.1% of the phase's counter transactions ended without a result or a busy reply. Call
+// after the workload has stopped.
+void report_answered_share(Drill& drill, const std::string& phase_name);
 // Adds the figures that are above 0 to the report.
 void report_capacity(Drill& drill, const Capacity& capacity);
 

@@ -34,6 +34,7 @@ DrillDefinition define_rebuild_storm_drill();
 DrillDefinition define_resync_drill();
 DrillDefinition define_overload_drill();
 DrillDefinition define_deferred_work_drill();
+DrillDefinition define_surge_drill();
 DrillDefinition define_retry_storm_drill();
 DrillDefinition define_report_totals_drill();
 DrillDefinition define_slow_disk_drill();

@@ -102,6 +102,7 @@ void run_retry_storm_scenario(Drill& drill, const Capacity& capacity) {
   workload.set_rate(TrafficClass::kCounter, kStormLoad * capacity.burst_counter);
   run_excess_phase(drill, "surge", capacity.burst_counter);
   run_recovery(drill, "surge", normal_rate);
+  report_answered_share(drill, "surge");
 
   workload.start("recovery");
   workload.set_misbehaving_fraction(1);

@@ -13,6 +13,14 @@ constexpr double kBytesPerUnit = 2048;
 // The compaction debt at which the pressure on writes is 1. Counters would show it only once writes stall.
 constexpr double kMaxCompactionDebt = 0.6;
 constexpr Duration kCounterRetryDelay = 100ms;
+// In an overload, the queue at which reads and commits are refused, as a multiple of the window. Commits have
+// room for the transactions whose reads were admitted before the queue reached the lower length.
+constexpr double kReadQueueWindowCount = 0.5;
+constexpr double kCommitQueueWindowCount = 2;
+// Also bounds the requests that need no window, because they wait for a stopped volume.
+constexpr size_t kMaxCounterCount = 16384;
+// A window grows to fit a burst within a few latencies.
+constexpr Duration kMaxBurstWait = 25ms;
 // A volume's stall may outlast the transfer that caused it by this long: buffers drain, and heartbeats
 // arrive.
 constexpr Duration kTransferDrainTime = 500ms;
@@ -22,11 +30,10 @@ constexpr Duration kTransferDrainTime = 500ms;
 AdmissionController::Ticket::Ticket(AdmissionController& controller, const AdmissionRequest& request)
     : controller_(controller.self_),
       priority_(request.priority),
-      is_commit_(request.is_commit),
+      kind_(request.kind),
       office_(request.office),
       arrival_time_(controller.runtime_.now()),
-      deadline_(request.deadline),
-      is_within_counter_limit_(controller.is_enabled_ && priority_ == WorkClass::kCounter) {
+      deadline_(request.deadline) {
   ++controller.get_class(priority_).counts.active_count;
 }
 
@@ -36,12 +43,15 @@ AdmissionController::Ticket::~Ticket() {
   AdmissionController& controller = **self;
   ClassState& state = controller.get_class(priority_);
   --state.counts.active_count;
-  if (is_within_counter_limit_) controller.counter_limit_.remove_request(office_);
-  if (is_running_counter_ && !is_blocked_) controller.add_running_counters(-1);
+  if (is_running_counter_) controller.add_running_counters(-1);
+  if (!is_started_) return;
+  if (counter_grant_)
+    controller.get_counter_window(kind_).finish_request(office_, *counter_grant_, has_succeeded_);
   if (position_) controller.started_tickets_.erase(*position_);
-  if (controller.is_enabled_ && !is_running_counter_ && !position_) return;
   state.counts.latencies.add_sample(controller.runtime_.now() - arrival_time_);
   state.counts.recent_cost += cost_;
+  if (priority_ != WorkClass::kCounter)
+    controller.background_costs_[is_commit() ? 1 : 0].unsampled_cost += cost_;
   if (!grant_) return;
   get_window(controller).finish_request(*grant_, cost_);
   controller.runtime_.post(controller.make_start_task(priority_));
@@ -49,45 +59,54 @@ AdmissionController::Ticket::~Ticket() {
 
 WorkWindow& AdmissionController::Ticket::get_window(AdmissionController& controller) const {
   ClassState& state = controller.get_class(priority_);
-  return is_blocked_ ? state.blocked : state.get_window(is_commit_);
+  return is_blocked_ ? state.blocked : state.get_window(is_commit());
 }
 
 void AdmissionController::Ticket::charge(size_t operation_count, size_t bytes) {
   cost_ += static_cast<double>(operation_count) + static_cast<double>(bytes) / kBytesPerUnit;
 }
 
-void AdmissionController::Ticket::record_upload_stall() {
-  const auto self = controller_.lock();
-  if (!self || !std::exchange(is_within_counter_limit_, false)) return;
-  is_upload_stalled_ = true;
-  (*self)->counter_limit_.cancel_request(office_);
-}
-
 void AdmissionController::Ticket::wait_for_start(Completion<> done) {
   const auto self = controller_.lock();
   if (!self) return;
   AdmissionController& controller = **self;
+  const bool is_small_counter = priority_ == WorkClass::kCounter && cost_ < WorkWindow::kLargeCost;
+  if (controller.is_enabled_ && !is_small_counter) return wait_for_work_window(controller, std::move(done));
+  if (controller.is_enabled_ && !is_blocked_) return wait_for_counter_window(controller, std::move(done));
+  record_start(controller);
+  done({});
+}
+
+void AdmissionController::Ticket::record_start(AdmissionController& controller) {
+  is_started_ = true;
+  ++controller.get_class(priority_).counts.admitted_count;
+}
+
+void AdmissionController::Ticket::wait_for_counter_window(AdmissionController& controller,
+                                                          Completion<> done) {
+  is_running_counter_ = true;
+  controller.add_running_counters(1);
+  controller.get_counter_window(kind_).push_request(
+      office_, deadline_,
+      [this, &controller, done = std::move(done)](std::optional<CounterWindow::Grant> grant) {
+        if (!grant) return done(tl::unexpected(controller.make_refusal(priority_)));
+        counter_grant_ = grant;
+        record_start(controller);
+        done({});
+      });
+}
+
+void AdmissionController::Ticket::wait_for_work_window(AdmissionController& controller, Completion<> done) {
   ClassState& state = controller.get_class(priority_);
-  if (is_upload_stalled_) {
-    is_within_counter_limit_ = controller.counter_limit_.try_add_request(office_, is_commit_);
-    if (!is_within_counter_limit_) return done(tl::unexpected(controller.make_refusal(priority_)));
-  }
-  is_running_counter_ = is_within_counter_limit_ && cost_ < WorkWindow::kLargeCost;
-  if (is_running_counter_ && !is_blocked_) controller.add_running_counters(1);
-  if (is_running_counter_ || !controller.is_enabled_) {
-    ++state.counts.admitted_count;
-    return done({});
-  }
-  if (std::exchange(is_within_counter_limit_, false)) controller.counter_limit_.remove_request(office_);
   if (list_volumes_) volumes_ = std::exchange(list_volumes_, nullptr)();
   WorkWindow& window = get_window(controller);
   // A read's bytes are known only from its reply.
   const WorkClass priority = priority_;
   const Duration max_wait = window.push_request(
-      is_commit_ ? cost_ : std::max(cost_, window.get_mean_cost()), deadline_, volumes_,
-      [this, &controller, &state, done = std::move(done)](std::optional<WorkWindow::Grant> grant) {
+      is_commit() ? cost_ : std::max(cost_, window.get_mean_cost()), deadline_, volumes_,
+      [this, &controller, done = std::move(done)](std::optional<WorkWindow::Grant> grant) {
         if (!grant) return done(tl::unexpected(controller.make_refusal(priority_)));
-        ++state.counts.admitted_count;
+        record_start(controller);
         grant_ = grant;
         position_ = controller.started_tickets_.insert(controller.started_tickets_.end(), this);
         done({});
@@ -103,10 +122,14 @@ void AdmissionController::Ticket::record_reply(const Error* error) {
   const auto self = controller_.lock();
   if (!self) return;
   ClassCounts& counts = (*self)->get_class(priority_).counts;
-  if (error == nullptr) return static_cast<void>(++counts.succeeded_count);
+  has_succeeded_ = error == nullptr;
+  if (has_succeeded_) return static_cast<void>(++counts.succeeded_count);
   switch (error->code) {
     case ErrorCode::kResourceExhausted:
       ++counts.refused_count;
+      if (priority_ == WorkClass::kCounter && !is_commit() && !is_blocked_ &&
+          (is_started_ || !is_running_counter_))
+        (*self)->busy_read_end_time_ = (*self)->runtime_.now() + kSlowTimeConstant;
       break;
     case ErrorCode::kUnavailable:
     case ErrorCode::kDeadlineExceeded:
@@ -128,18 +151,34 @@ AdmissionController::AdmissionController(AdmissionLaw law, Runtime& runtime, Loa
     : is_enabled_(law != AdmissionLaw::kOff),
       runtime_(runtime),
       load_(load),
-      counter_limit_(runtime, load),
+      counter_windows_{CounterWindow(runtime), CounterWindow(runtime), CounterWindow(runtime)},
       turn_(runtime, load),
       classes_{{{runtime, nullptr}, {runtime, &turn_}, {runtime, &turn_}}} {}
 
+bool AdmissionController::must_refuse(const AdmissionRequest& request) {
+  ClassState& state = get_class(request.priority);
+  const bool is_commit = request.kind == RequestKind::kCommit;
+  if (request.priority != WorkClass::kCounter)
+    return load_.must_refuse_background_work() || state.get_window(is_commit).is_queue_full();
+  if (state.counts.active_count >= kMaxCounterCount) return true;
+  CounterWindow& commits = get_counter_window(RequestKind::kCommit);
+  if (is_commit) {
+    if (commits.check_overload(request.office, kCommitQueueWindowCount)) return true;
+    commit_forecast_.record_commit();
+    return false;
+  }
+  // A transaction is refused at its read, before any work is spent on it.
+  if (commits.check_overload(request.office, kReadQueueWindowCount, commit_forecast_.get_expected_count()) ||
+      get_counter_window(request.kind).check_overload(request.office, kReadQueueWindowCount))
+    return true;
+  commit_forecast_.record_read();
+  return false;
+}
+
 Result<std::shared_ptr<AdmissionController::Ticket>> AdmissionController::admit(
     const AdmissionRequest& request) {
-  ClassState& state = get_class(request.priority);
-  if (is_enabled_ &&
-      (request.priority == WorkClass::kCounter
-           ? !counter_limit_.try_add_request(std::string(request.office), request.is_commit)
-           : load_.are_counters_refused() || state.get_window(request.is_commit).is_queue_full())) {
-    ++state.counts.refused_count;
+  if (is_enabled_ && must_refuse(request)) {
+    ++get_class(request.priority).counts.refused_count;
     return tl::unexpected(make_refusal(request.priority));
   }
   return std::make_shared<Ticket>(*this, request);
@@ -156,7 +195,8 @@ Error AdmissionController::make_refusal(WorkClass priority) {
 
 void AdmissionController::start_waiting_requests(WorkClass priority) {
   ClassState& state = get_class(priority);
-  const bool is_paused = load_.are_counters_refused();
+  const bool is_paused =
+      priority == WorkClass::kCounter ? load_.are_counters_refused() : load_.must_background_work_yield();
   state.writes.start_requests(is_paused);
   state.reads.start_requests(is_paused);
   state.blocked.start_requests(is_paused);
@@ -198,27 +238,80 @@ void AdmissionController::release_stalled_writes() {
   for (ClassState& state : classes_) state.writes.refuse_requests(backlogged_volumes_);
 }
 
+bool AdmissionController::is_refusing_counters() const {
+  return std::ranges::any_of(counter_windows_, &CounterWindow::is_refusing);
+}
+
+bool AdmissionController::has_waiting_counters() const {
+  return std::ranges::any_of(counter_windows_, [](const CounterWindow& window) {
+    return window.get_longest_wait() > kMaxBurstWait;
+  });
+}
+
 void AdmissionController::adjust(Duration elapsed) {
   if (elapsed <= 0ns) return;
-  counter_limit_.adjust(elapsed);
+  adjust_counter_windows(elapsed);
   release_stalled_writes();
   turn_.adjust();
+  adjust_work_windows(elapsed);
+}
+
+void AdmissionController::adjust_counter_windows(Duration elapsed) {
+  wire::NodeLoad& own_load = load_.get_own_load();
+  while (std::cmp_less(own_load.counter_windows_size(), counter_windows_.size()))
+    own_load.add_counter_windows();
+  for (int index = 0; CounterWindow& window : counter_windows_) {
+    window.adjust(elapsed, {.unloaded_latency =
+                                load_.find_unloaded_latency(index).value_or(window.get_unloaded_latency()),
+                            .is_overloaded = load_.are_counters_refused(),
+                            .has_background_work = load_.has_background_work()});
+    wire::NodeLoad::CounterWindow& report = *own_load.mutable_counter_windows(index++);
+    report.set_request_count(window.get_active_count());
+    report.set_unloaded_latency_us(window.get_unloaded_latency() / 1us);
+  }
+  commit_forecast_.adjust(elapsed);
+  own_load.set_is_refusing_counters(is_refusing_counters());
+  own_load.set_has_waiting_counters(has_waiting_counters());
+  own_load.set_has_busy_counter_reads(runtime_.now() < busy_read_end_time_);
+  add_running_counters(0);
+  own_load.set_active_counter_count(
+      static_cast<float>(divide_durations(std::exchange(counter_time_, {}), elapsed)));
+  own_load.set_counters_per_second(
+      static_cast<float>(std::exchange(started_counter_count_, 0) * divide_durations(1s, elapsed)));
+}
+
+double AdmissionController::get_repair_pressure(bool is_commit) const {
+  const std::optional<double> repair_rate = load_.find_repair_rate();
+  // Reads take little from a repair that only the link limits.
+  const bool counts_reads = !load_.is_repair_link_limited();
+  if (!repair_rate || !(is_commit || counts_reads)) return 0;
+  const double cost_rate =
+      background_costs_[1].cost_per_second + (counts_reads ? background_costs_[0].cost_per_second : 0);
+  return cost_rate / std::max(*repair_rate / kBytesPerUnit, 1.0);
+}
+
+void AdmissionController::adjust_work_windows(Duration elapsed) {
+  for (CostMeter& meter : background_costs_) {
+    update_average(meter.cost_per_second,
+                   std::exchange(meter.unsampled_cost, 0) * divide_durations(1s, elapsed), elapsed,
+                   kFastTimeConstant);
+  }
   bool exceeds_minimum_share = false;
   // A window yields to those before it, so also reads to the commits without which they would be wasted.
   double queue_pressure = 0;
   const double compaction_pressure = load_.get_compaction_debt() / kMaxCompactionDebt;
   for (const WorkClass priority : {WorkClass::kCounter, WorkClass::kBatch, WorkClass::kReport}) {
     ClassState& state = get_class(priority);
+    const bool is_counter = priority == WorkClass::kCounter;
     const double pressure = std::max(load_.get_pressure(priority), queue_pressure);
     const double higher_queue_pressure = queue_pressure;
-    state.writes.adjust(std::max(pressure, compaction_pressure), elapsed);
+    state.writes.adjust(std::max({pressure, compaction_pressure, is_counter ? 0 : get_repair_pressure(true)}),
+                        elapsed);
     queue_pressure = std::max(queue_pressure, state.writes.get_queue_pressure());
-    state.reads.adjust(std::max(pressure, queue_pressure), elapsed);
+    state.reads.adjust(std::max({pressure, queue_pressure, is_counter ? 0 : get_repair_pressure(false)}),
+                       elapsed);
     queue_pressure = std::max(queue_pressure, state.reads.get_queue_pressure());
     state.blocked.adjust(pressure, elapsed);
-    if (priority == WorkClass::kBatch)
-      load_.get_own_load().set_is_shedding_batch_work(queue_pressure > 1 && state.reads.is_near_minimum() &&
-                                                      load_.get_pressure(priority) > 0);
     // Reports yield to compactions only to keep a write stall away from counters.
     if (priority == WorkClass::kBatch && compaction_pressure >= 1 && load_.get_pressure(priority) == 0)
       queue_pressure = higher_queue_pressure;
@@ -227,13 +320,7 @@ void AdmissionController::adjust(Duration elapsed) {
     update_average(state.counts.recent_cost, 0, elapsed, kSlowTimeConstant);
     start_waiting_requests(priority);
   }
-  add_running_counters(0);
-  wire::NodeLoad& own_load = load_.get_own_load();
-  own_load.set_exceeds_minimum_share(exceeds_minimum_share);
-  own_load.set_active_counter_count(
-      static_cast<float>(divide_durations(std::exchange(counter_time_, {}), elapsed)));
-  own_load.set_counters_per_second(
-      static_cast<float>(std::exchange(started_counter_count_, 0) * divide_durations(1s, elapsed)));
+  load_.get_own_load().set_exceeds_minimum_share(exceeds_minimum_share);
 }
 
 double AdmissionController::get_counter_share() const {

@@ -4,7 +4,8 @@
 #include <list>
 #include <memory>
 
-#include "admission/counter_limit.h"
+#include "admission/commit_forecast.h"
+#include "admission/counter_window.h"
 #include "admission/latency_counts.h"
 #include "admission/work_window.h"
 #include "common/control_options.h"
@@ -12,16 +13,19 @@
 
 namespace twinstore {
 
+// Requests of one kind have similar latencies, and share a CounterWindow.
+enum class RequestKind : uint8_t { kRead, kCommit, kScan };
+
 // What a request's headers say about it.
 struct AdmissionRequest {
   WorkClass priority = WorkClass::kCounter;
   std::string_view office;
-  bool is_commit = false;
+  RequestKind kind = RequestKind::kRead;
   Time deadline = Time::max();
 };
 
-// Decides whether and when this node starts a client request (docs/admission.md). Small counter requests
-// start at once, within a CounterLimit. Every other request waits for the WorkWindow of its class.
+// Decides whether and when this node starts a client request (docs/admission.md). A small counter request
+// needs the CounterWindow of its kind, and every other request the WorkWindow of its class.
 class AdmissionController {
  public:
   // Held until the request is answered. It may outlive the controller.
@@ -40,8 +44,6 @@ class AdmissionController {
     void set_volume_lister(std::function<std::vector<VolumeId>()> list_volumes) {
       list_volumes_ = std::move(list_volumes);
     }
-    // The request does not count against the CounterLimit until wait_for_start(), which may then refuse it.
-    void record_upload_stall();
     // `done` holds the ticket. It may run inline, and fails as admit() does.
     void wait_for_start(Completion<> done);
     // Counts the reply in ClassCounts. `error` is null for a success.
@@ -50,19 +52,25 @@ class AdmissionController {
    private:
     friend class AdmissionController;
 
+    [[nodiscard]] bool is_commit() const { return kind_ == RequestKind::kCommit; }
     [[nodiscard]] WorkWindow& get_window(AdmissionController& controller) const;
+    void record_start(AdmissionController& controller);
+    void wait_for_counter_window(AdmissionController& controller, Completion<> done);
+    void wait_for_work_window(AdmissionController& controller, Completion<> done);
 
     const std::weak_ptr<AdmissionController*> controller_;
     const WorkClass priority_;
-    const bool is_commit_;
+    const RequestKind kind_;
     const std::string office_;
     const Time arrival_time_;
     const Time deadline_;
     double cost_ = 0;
-    bool is_within_counter_limit_;
-    bool is_running_counter_ = false;
+    bool is_started_ = false;
+    bool has_succeeded_ = false;
     bool is_blocked_ = false;
-    bool is_upload_stalled_ = false;
+    // Whether it counts in `running_counter_count_`.
+    bool is_running_counter_ = false;
+    std::optional<CounterWindow::Grant> counter_grant_;
     std::function<std::vector<VolumeId>()> list_volumes_;
     std::vector<VolumeId> volumes_;
     // Released early if the request waits for a stalled volume.
@@ -98,7 +106,10 @@ class AdmissionController {
   [[nodiscard]] const ClassCounts& get_counts(WorkClass priority) const {
     return classes_.at(static_cast<size_t>(priority)).counts;
   }
-  [[nodiscard]] const CounterLimit& get_counter_limit() const { return counter_limit_; }
+  // Whether a CounterWindow has refused a request lately.
+  [[nodiscard]] bool is_refusing_counters() const;
+  // Whether counters wait for a window. This comes before any is refused.
+  [[nodiscard]] bool has_waiting_counters() const;
   // The counters' fraction of recently admitted work; 1 if there was none.
   [[nodiscard]] double get_counter_share() const;
 
@@ -115,30 +126,48 @@ class AdmissionController {
     ClassCounts counts;
   };
 
+  // The cost of batch work and reports.
+  struct CostMeter {
+    double unsampled_cost = 0;
+    double cost_per_second = 0;
+  };
+
   ClassState& get_class(WorkClass priority) { return classes_[static_cast<size_t>(priority)]; }
+  CounterWindow& get_counter_window(RequestKind kind) { return counter_windows_[static_cast<size_t>(kind)]; }
+  bool must_refuse(const AdmissionRequest& request);
   Error make_refusal(WorkClass priority);
   void start_waiting_requests(WorkClass priority);
   [[nodiscard]] Task make_start_task(WorkClass priority) const;
   void add_running_counters(int count);
   // Frees the windows of commits that wait for a stalled volume, and refuses those that would join them.
   void release_stalled_writes();
+  void adjust_counter_windows(Duration elapsed);
+  void adjust_work_windows(Duration elapsed);
+  // Above 1 if batch work and reports, or their writes alone, take more of this node than a repair gets.
+  [[nodiscard]] double get_repair_pressure(bool is_commit) const;
 
   bool is_enabled_;
   Runtime& runtime_;
   LoadMonitor& load_;
-  CounterLimit counter_limit_;
+  // By RequestKind.
+  std::array<CounterWindow, 3> counter_windows_;
+  CommitForecast commit_forecast_;
+  // Until then, NodeLoad.has_busy_counter_reads is set.
+  Time busy_read_end_time_ = Time::min();
   WriteTurn turn_;
   // By WorkClass.
   std::array<ClassState, 3> classes_;
-  // The requests in progress that a window has started.
+  // Of reads, and of commits.
+  std::array<CostMeter, 2> background_costs_;
+  // The requests in progress that a WorkWindow has started.
   std::list<Ticket*> started_tickets_;
   // The stalled volumes for which one of them waits.
   std::set<VolumeId> backlogged_volumes_;
   // Until then, a backlog of the link or of a disk may explain a stalled volume.
   Time transfer_end_time_ = Time::min();
 
-  // Of small counter requests: those in progress, and the starts and the time in progress since the last
-  // adjustment.
+  // Of small counter requests: those that wait or are in progress, and their arrivals and total time since
+  // the last adjustment.
   int running_counter_count_ = 0;
   int started_counter_count_ = 0;
   Duration counter_time_{};

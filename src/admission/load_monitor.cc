@@ -5,9 +5,6 @@ namespace {
 
 // More than one turn of the event loop sends to a peer.
 constexpr size_t kMinBacklogBytes = size_t{64} << 10;
-// A failover takes up to a second, and its backlog as long again.
-constexpr Duration kFailoverBacklogDuration = 2s;
-// Shorter than the delay that makes the cluster count as saturated.
 constexpr Duration kMinStall = 2 * kLoadSampleInterval;
 
 }  // namespace
@@ -15,9 +12,8 @@ constexpr Duration kMinStall = 2 * kLoadSampleInterval;
 Duration LoadMonitor::sample(const std::map<DiskId, DiskHealth>& disks) {
   const Time now = runtime_.now();
   const Duration elapsed = now - std::exchange(sample_time_, now);
-  const size_t lost_peer_count = std::erase_if(
+  std::erase_if(
       peers_, [&](const auto& entry) { return now - entry.second.report_time > timing_.suspicion_timeout; });
-  if (lost_peer_count > 0) failover_end_time_ = now + kFailoverBacklogDuration;
   local_delays_ = {.cpu = runtime_.get_load().queueing_delay};
   sample_disks(disks);
   own_load_.clear_has_link_backlog();
@@ -27,10 +23,9 @@ Duration LoadMonitor::sample(const std::map<DiskId, DiskHealth>& disks) {
     if (peer.drain_time != now && map_.are_in_different_sites(node_, id) && !map_.get_node(id).is_slow())
       own_load_.set_has_link_backlog(true);
   }
-  const Duration delay = std::max({local_delays_.cpu, local_delays_.disk, local_delays_.link});
-  own_load_.set_delay_us(std::min<int64_t>(delay / 1us, UINT32_MAX));
 
   cluster_load_ = own_load_;
+  fetching_node_count_ = own_load_.is_fetching() ? 1 : 0;
   for (const auto& [id, peer] : peers_) add_to_cluster_load(peer.load);
   baseline_.add_sample({.mean_active_count = cluster_load_.active_counter_count(),
                         .requests_per_second = cluster_load_.counters_per_second(),
@@ -60,11 +55,14 @@ void LoadMonitor::add_to_cluster_load(const wire::NodeLoad& load) {
   wire::NodeLoad& total = cluster_load_;
   total.set_active_counter_count(total.active_counter_count() + load.active_counter_count());
   total.set_counters_per_second(total.counters_per_second() + load.counters_per_second());
-  total.set_delay_us(std::max(total.delay_us(), load.delay_us()));
   total.set_compaction_debt(std::max(total.compaction_debt(), load.compaction_debt()));
   total.set_turn_claim(std::max(total.turn_claim(), load.turn_claim()));
   total.set_is_refusing_counters(total.is_refusing_counters() || load.is_refusing_counters());
-  total.set_is_shedding_batch_work(total.is_shedding_batch_work() || load.is_shedding_batch_work());
+  total.set_has_waiting_counters(total.has_waiting_counters() || load.has_waiting_counters());
+  total.set_has_busy_counter_reads(total.has_busy_counter_reads() || load.has_busy_counter_reads());
+  total.set_repair_bytes_per_second(total.repair_bytes_per_second() + load.repair_bytes_per_second());
+  total.set_is_repair_link_limited(total.is_repair_link_limited() || load.is_repair_link_limited());
+  fetching_node_count_ += load.is_fetching() ? 1 : 0;
   total.set_has_link_backlog(total.has_link_backlog() || load.has_link_backlog());
   total.set_has_disk_stall(total.has_disk_stall() || load.has_disk_stall());
   total.mutable_stalled_volumes()->MergeFrom(load.stalled_volumes());
@@ -76,9 +74,29 @@ void LoadMonitor::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbe
   const Time now = runtime_.now();
   Peer& peer = peers_.try_emplace(sender, Peer{.drain_time = now}).first->second;
   peer.load = heartbeat.load();
-  // Counters do not wait for a slow node.
-  if (map_.get_node(sender).is_slow()) peer.load.clear_delay_us();
+  // Other nodes' counters do not wait for a slow node.
+  if (map_.get_node(sender).is_slow()) peer.load.clear_counter_windows();
   peer.report_time = now;
+}
+
+std::optional<Duration> LoadMonitor::find_unloaded_latency(int index) const {
+  uint64_t request_count = 0;
+  uint64_t sum_us = 0;
+  const auto add_node = [&](const wire::NodeLoad& load) {
+    if (index >= load.counter_windows_size()) return;
+    const wire::NodeLoad::CounterWindow& window = load.counter_windows(index);
+    request_count += window.request_count();
+    sum_us += uint64_t{window.request_count()} * window.unloaded_latency_us();
+  };
+  add_node(own_load_);
+  for (const auto& [id, peer] : peers_) add_node(peer.load);
+  if (request_count == 0) return std::nullopt;
+  return static_cast<int64_t>(sum_us / request_count) * 1us;
+}
+
+std::optional<double> LoadMonitor::find_repair_rate() const {
+  if (fetching_node_count_ == 0) return std::nullopt;
+  return double{cluster_load_.repair_bytes_per_second()} / fetching_node_count_;
 }
 
 bool LoadMonitor::has_earliest_claim() const {

@@ -18,7 +18,7 @@ namespace twinstore {
 // all over the cluster, so every node acts on the same picture.
 class LoadMonitor {
  public:
-  // How long work waits in this node's queues.
+  // How long work waits in this node's queues, for its statistics.
   struct Delays {
     Duration cpu{};
     Duration disk{};
@@ -37,28 +37,33 @@ class LoadMonitor {
   void handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat);
 
   [[nodiscard]] const Delays& get_local_delays() const { return local_delays_; }
-  // The longest delay on any node.
-  [[nodiscard]] Duration get_cluster_delay() const { return cluster_load_.delay_us() * 1us; }
+  // The mean of NodeLoad.counter_windows[index] over all requests; empty if there are none.
+  [[nodiscard]] std::optional<Duration> find_unloaded_latency(int index) const;
+  // The bytes per second that each node with a lasting repair receives; empty if there is none.
+  [[nodiscard]] std::optional<double> find_repair_rate() const;
+  [[nodiscard]] bool is_repair_link_limited() const { return cluster_load_.is_repair_link_limited(); }
   [[nodiscard]] double get_pressure(WorkClass work_class) const { return baseline_.get_pressure(work_class); }
   // The highest DiskHealth::compaction_debt of any disk that is up.
   [[nodiscard]] double get_compaction_debt() const { return cluster_load_.compaction_debt(); }
   // Whether any node is limiting counters.
   [[nodiscard]] bool are_counters_refused() const { return cluster_load_.is_refusing_counters(); }
-  // Whether any node sheds work that ranks above repairs.
-  [[nodiscard]] bool must_repairs_yield() const {
-    return are_counters_refused() || cluster_load_.is_shedding_batch_work();
+  [[nodiscard]] bool must_refuse_background_work() const {
+    return are_counters_refused() || cluster_load_.has_busy_counter_reads();
+  }
+  // It includes repairs.
+  [[nodiscard]] bool must_background_work_yield() const {
+    return must_refuse_background_work() || cluster_load_.has_waiting_counters();
   }
   [[nodiscard]] LiveTraffic get_live_traffic() const {
-    return {must_repairs_yield(), cluster_load_.has_link_backlog(), baseline_.get_mean_latency()};
+    return {must_background_work_yield(), cluster_load_.has_link_backlog(), baseline_.get_mean_latency()};
   }
   // Whether any node holds or awaits the turn for a large write.
   [[nodiscard]] bool is_turn_claimed() const { return cluster_load_.turn_claim() != 0; }
+  [[nodiscard]] bool has_background_work() const { return cluster_load_.exceeds_minimum_share(); }
   [[nodiscard]] bool has_disk_stall() const { return cluster_load_.has_disk_stall(); }
   [[nodiscard]] std::set<VolumeId> list_stalled_volumes() const {
     return {cluster_load_.stalled_volumes().begin(), cluster_load_.stalled_volumes().end()};
   }
-  // Whether a peer was lost so recently that requests from its failover may still be queued.
-  [[nodiscard]] bool has_failover_backlog() const { return runtime_.now() < failover_end_time_; }
   // Whether this node's NodeLoad.turn_claim precedes those of all other nodes.
   [[nodiscard]] bool has_earliest_claim() const;
   // The time in which every peer hears a change of this node's load, and answers.
@@ -81,13 +86,13 @@ class LoadMonitor {
   const Transport& transport_;
   const ClusterMap& map_;
   Time sample_time_ = runtime_.now();
-  Time failover_end_time_ = Time::min();
   Delays local_delays_;
   std::map<DiskId, RollingMinimum> sync_latencies_;
   wire::NodeLoad own_load_;
   // Those that have reported within the suspicion timeout.
   std::map<NodeId, Peer> peers_;
   wire::NodeLoad cluster_load_;
+  int fetching_node_count_ = 0;
   CounterBaseline baseline_;
 };
 

@@ -204,10 +204,11 @@ Endpoint* CallDispatcher::select_additional_endpoint(Call& call) {
   // Other classes wait for admission on a live node, and a second copy would only add to its load.
   const bool is_counter = call.priority.value_or(WorkClass::kCounter) == WorkClass::kCounter;
   if (!call.request.is_hedged || !is_counter || now - live_attempt->start_time < hedge_delay) return nullptr;
+  // After a busy reply the delay is probably a backlog, in which a second copy would displace another call.
+  if (now < overload_end_times_[get_priority_index(call.priority)]) return nullptr;
   Endpoint* endpoint = endpoints_.select_endpoint(live_attempt->endpoint, is_unusable);
   if (endpoint == nullptr) return nullptr;
-  const bool is_free = call.has_free_hedge && now >= overload_end_times_[get_priority_index(call.priority)];
-  if (!is_free && !take_retry_token()) return nullptr;
+  if (!call.has_free_hedge && !take_retry_token()) return nullptr;
   call.has_free_hedge = false;
   return endpoint;
 }

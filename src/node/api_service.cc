@@ -196,10 +196,8 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_request(
     start_call(handler, call, std::move(body));
   };
   handle_body.priority = (*call)->context.priority;
-  if (AdmissionController::Ticket* ticket = (*call)->ticket.get()) {
+  if (AdmissionController::Ticket* ticket = (*call)->ticket.get())
     handle_body.record_refusal = [ticket](const Error& error) { ticket->record_reply(&error); };
-    handle_body.record_stall = [ticket] { ticket->record_upload_stall(); };
-  }
   return handle_body;
 }
 
@@ -271,9 +269,8 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_metrics_
 }
 
 HandlerLoad ApiService::get_load() const {
-  const CounterLimit& limit = admission_.get_counter_limit();
-  if (limit.is_refusing()) return HandlerLoad::kOverloaded;
-  return limit.is_congested() ? HandlerLoad::kCongested : HandlerLoad::kNormal;
+  if (admission_.is_refusing_counters()) return HandlerLoad::kOverloaded;
+  return admission_.has_waiting_counters() ? HandlerLoad::kCongested : HandlerLoad::kNormal;
 }
 
 // Answers the paths that need no token.
@@ -326,9 +323,11 @@ Result<ApiService::CallPointer> ApiService::admit_call(const HttpRequest& head, 
   if (backend_.is_suspended()) return make_error(ErrorCode::kUnavailable, "this node is suspended");
   AdmissionRequest request{.priority = call->context.priority,
                            .office = call->credential->office(),
-                           .is_commit = route.handler == &ApiService::handle_commit ||
-                                        route.handler == &ApiService::handle_put_outcomes,
                            .deadline = call->context.deadline};
+  if (route.handler == &ApiService::handle_commit || route.handler == &ApiService::handle_put_outcomes)
+    request.kind = RequestKind::kCommit;
+  if (route.handler == &ApiService::handle_scan || route.handler == &ApiService::handle_read_changes)
+    request.kind = RequestKind::kScan;
   if (request.office.empty()) {
     request.office = find_header(head.headers, "twinstore-office").value_or(call->credential->name());
   }

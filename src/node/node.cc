@@ -301,7 +301,10 @@ void Node::adjust_to_load() {
   admission_.adjust(load_.sample(disks_.get_healths()));
 }
 
-void Node::adjust_repair_rates() { pacer_.adjust(load_.get_live_traffic()); }
+void Node::adjust_repair_rates() {
+  pacer_.adjust(load_.get_live_traffic());
+  pacer_.fill_load(load_.get_own_load());
+}
 
 void Node::send_heartbeats() {
   wire::Heartbeat heartbeat;

@@ -74,14 +74,37 @@ class AdmissionTest : public testing::TestWithParam<Duration> {
     });
   }
 
+  // `start` receives the ticket unless the request is refused. Returns whether its headers were admitted.
+  bool send_counter(AdmissionRequest request, const std::function<void(const TicketPointer&)>& start) {
+    request.deadline = runtime.now() + 3s;
+    const Result<TicketPointer> ticket = second.admission.admit(request);
+    refused_counter_count += ticket ? 0 : 1;
+    if (!ticket) return false;
+    (*ticket)->wait_for_start([=, this](const Result<>& started) {
+      if (!started) return static_cast<void>(++refused_counter_count);
+      (*ticket)->record_reply(nullptr);
+      start(*ticket);
+    });
+    return true;
+  }
+
+  bool queue_counter(std::string_view office, RequestKind kind) {
+    return send_counter({.office = office, .kind = kind},
+                        [this](const TicketPointer& ticket) { queued_counters.push_back(ticket); });
+  }
+
   void send_counter() {
-    const Result<TicketPointer> ticket = second.admission.admit({.office = "large"});
-    if (!ticket) return static_cast<void>(++refused_counter_count);
-    (*ticket)->wait_for_start([](const Result<>& started) { EXPECT_TRUE(started); });
-    if (uses_queue) return queued_counters.push_back(*ticket);
-    const Duration latency = get_counter_latency();
-    update_average(mean_counter_ms, divide_durations(latency, 1ms), 1ms, 5s);
-    runtime.schedule(latency, [ticket] {});
+    if (uses_queue) return static_cast<void>(queue_counter("large", counter_kind));
+    send_counter({.office = "large"}, [this](const TicketPointer& ticket) {
+      const Duration latency = get_counter_latency();
+      update_average(mean_counter_ms, divide_durations(latency, 1ms), 1ms, 5s);
+      runtime.schedule(latency, [ticket] {});
+    });
+  }
+
+  // Those that wait for their window, and those in progress.
+  [[nodiscard]] size_t count_counters() const {
+    return second.admission.get_counts(WorkClass::kCounter).active_count;
   }
 
   void run_client(TestNode& node, ClientGroup& group) {
@@ -90,8 +113,10 @@ class AdmissionTest : public testing::TestWithParam<Duration> {
       ++group.refused_count;
       runtime.schedule(error.retry_after_ms * 1ms, [this, &node, &group] { run_client(node, group); });
     };
-    const Result<TicketPointer> ticket = node.admission.admit(
-        {.priority = group.priority, .is_commit = group.is_commit, .deadline = runtime.now() + 10s});
+    const Result<TicketPointer> ticket =
+        node.admission.admit({.priority = group.priority,
+                              .kind = group.is_commit ? RequestKind::kCommit : RequestKind::kRead,
+                              .deadline = runtime.now() + 10s});
     if (!ticket) return retry(ticket.error());
     (*ticket)->charge(group.operation_count, 0);
     (*ticket)->wait_for_start([=, this, &node, &group](const Result<>& started) {
@@ -140,6 +165,7 @@ class AdmissionTest : public testing::TestWithParam<Duration> {
   bool is_first_silent = false;
   double counter_credit = 0;
   bool uses_queue = false;
+  RequestKind counter_kind = RequestKind::kRead;
   double capacity_per_second = 0;
   double service_credit = 0;
   std::deque<TicketPointer> queued_counters;
@@ -163,7 +189,7 @@ TEST_P(AdmissionTest, LongerRouteBecomesTheBaseline) {
   runtime.run_for(20s);
   EXPECT_GT(measure_concurrency(batch, 10s), 0.95 * 8);
   EXPECT_EQ(refused_counter_count, 0);
-  EXPECT_FALSE(second.admission.get_counter_limit().is_congested());
+  EXPECT_FALSE(second.admission.has_waiting_counters());
 }
 
 TEST_P(AdmissionTest, BoundsTheDelayThatBackgroundWorkCausesAndShedsReportsFirst) {
@@ -199,18 +225,17 @@ TEST_P(AdmissionTest, CompactionDebtOfAnyNodeLeavesWritesTheirMinimumShareAndSpa
   EXPECT_GT(measure_concurrency(batch, 1s), 0.95 * 8);
 }
 
-TEST_P(AdmissionTest, ReadsReportsAndRepairsYieldWhileBatchCommitsWait) {
+TEST_P(AdmissionTest, ReadsAndReportsYieldWhileBatchCommitsWaitAndRepairsDoNot) {
   second.disks[1] = {.sync_latency = 1ms, .compaction_debt = 1};
   ClientGroup commits{.is_commit = true};
   counters_per_second = 100;
   start_clients(commits, 50);
   start_clients(reports, 8);
-  EXPECT_FALSE(second.load.must_repairs_yield());
   start_clients(batch, 8);
   runtime.run_for(10s);
   EXPECT_NEAR(measure_concurrency(batch, 20s), 0.05, 0.02);
   EXPECT_NEAR(measure_concurrency(reports, 20s), 0.05, 0.02);
-  EXPECT_TRUE(second.load.must_repairs_yield());
+  EXPECT_FALSE(second.load.get_live_traffic().is_shed);
 }
 
 TEST_P(AdmissionTest, SlowLargeWritesTakeTurnsAcrossNodes) {
@@ -238,7 +263,7 @@ TEST_P(AdmissionTest, CommitToAStalledVolumeKeepsItsTurnWhileTheLinkOrADiskIsBac
   wire::NodeLoad& peer_load = *heartbeat.mutable_load();
   repeat_task(timing.heartbeat_interval, [&] { second.load.handle_heartbeat(first.id, heartbeat); });
   const TicketPointer ticket = *second.admission.admit(
-      {.priority = WorkClass::kBatch, .is_commit = true, .deadline = runtime.now() + 10s});
+      {.priority = WorkClass::kBatch, .kind = RequestKind::kCommit, .deadline = runtime.now() + 10s});
   ticket->charge(4096, 0);
   ticket->set_volume_lister([] { return std::vector<VolumeId>{1}; });
   ticket->wait_for_start([](const Result<>& started) { EXPECT_TRUE(started); });
@@ -310,7 +335,7 @@ TEST_P(AdmissionTest, LimitsCountersInAnOverloadThatOutlastsAFailover) {
   is_first_silent = true;
   set_queueing(3000, 1000, 100ms);
   runtime.run_for(timing.suspicion_timeout + 8s);
-  EXPECT_LE(queued_counters.size(), 350);
+  EXPECT_LE(count_counters(), 350);
 }
 
 TEST_P(AdmissionTest, LimitsCountersWhileALargeWriteWaitsInTheirBacklog) {
@@ -323,7 +348,7 @@ TEST_P(AdmissionTest, LimitsCountersWhileALargeWriteWaitsInTheirBacklog) {
   ASSERT_TRUE(second.load.is_turn_claimed());
   for (int step = 0; step < 100; ++step) {
     runtime.run_for(100ms);
-    ASSERT_LE(queued_counters.size(), 350);
+    ASSERT_LE(count_counters(), 350);
   }
 }
 
@@ -335,7 +360,7 @@ TEST_P(AdmissionTest, LimitsCountersWhileAPeerIsLostRepeatedly) {
     is_first_silent = true;
     runtime.run_for(timing.suspicion_timeout + 200ms);
   }
-  EXPECT_LE(queued_counters.size(), 350);
+  EXPECT_LE(count_counters(), 350);
 }
 
 TEST_P(AdmissionTest, AdmitsCountersBehindEachOfManyLargeWrites) {
@@ -381,18 +406,18 @@ TEST_P(AdmissionTest, LimitsCountersInAnOverloadWithRepeatedPauses) {
     set_queueing(1700, 1000, 100ms);
     runtime.run_for(1s);
   }
-  EXPECT_LE(queued_counters.size(), 350);
+  EXPECT_LE(count_counters(), 350);
 }
 
 TEST_P(AdmissionTest, StopsBacklogFromGrowingSoonAfterSurgeBegins) {
   set_queueing(500, 1000, 0ms);
   runtime.run_for(5s);
-  EXPECT_FALSE(second.admission.get_counter_limit().is_congested());
+  EXPECT_FALSE(second.admission.has_waiting_counters());
   set_queueing(3000, 1000, 100ms);
   runtime.run_for(700ms);
   EXPECT_GT(refused_counter_count, 0);
-  EXPECT_TRUE(second.admission.get_counter_limit().is_congested());
-  EXPECT_LE(queued_counters.size(), 500);
+  EXPECT_TRUE(second.admission.has_waiting_counters());
+  EXPECT_LE(count_counters(), 500);
 }
 
 TEST_P(AdmissionTest, PausesThatASurgeCausesDoNotExemptItsBacklog) {
@@ -407,44 +432,112 @@ TEST_P(AdmissionTest, PausesThatASurgeCausesDoNotExemptItsBacklog) {
     runtime.run_for(100ms);
     set_queueing(1500, 500, 50ms);
     runtime.run_for(1500ms);
-    EXPECT_LE(queued_counters.size(), 400) << "has_disk_stall=" << has_disk_stall;
+    EXPECT_LE(count_counters(), 400) << "has_disk_stall=" << has_disk_stall;
   }
 }
 
 TEST_P(AdmissionTest, StormOfCommitsLeavesRoomForTheReadsOfOtherOffices) {
+  counter_kind = RequestKind::kCommit;
   set_queueing(3000, 1000, 100ms);
   runtime.run_for(5s);
-  while (auto ticket = second.admission.admit({.office = "large", .is_commit = true}))
-    queued_counters.push_back(*ticket);
-  for (int index = 0; index < 100; ++index) {
-    const auto ticket = second.admission.admit({.office = std::to_string(index % 20)});
-    ASSERT_TRUE(ticket) << index;
-    queued_counters.push_back(*ticket);
-  }
-  EXPECT_FALSE(second.admission.admit({.office = "large", .is_commit = true}));
+  while (queue_counter("large", RequestKind::kCommit)) continue;
+  for (int index = 0; index < 100; ++index)
+    ASSERT_TRUE(queue_counter(std::to_string(index % 20), RequestKind::kRead)) << index;
+  EXPECT_FALSE(queue_counter("large", RequestKind::kCommit));
 }
 
-TEST_P(AdmissionTest, StalledUploadsCountAgainstTheCounterLimitOnlyWhenTheyResume) {
-  std::vector<TicketPointer> uploads;
-  while (auto ticket = second.admission.admit({.is_commit = true})) uploads.push_back(*ticket);
-  for (const TicketPointer& upload : uploads) upload->record_upload_stall();
-  const Result<TicketPointer> read = second.admission.admit({});
-  EXPECT_TRUE(read);
-  int refused_count = 0;
-  for (const TicketPointer& upload : uploads)
-    upload->wait_for_start([&](const Result<>& started) { refused_count += started ? 0 : 1; });
-  EXPECT_EQ(refused_count, 1);
+TEST_P(AdmissionTest, StalledUploadsTakeNoPlaceInAWindow) {
+  std::vector<TicketPointer> uploads(8192);
+  for (TicketPointer& upload : uploads)
+    upload = second.admission.admit({.kind = RequestKind::kCommit}).value();
+  runtime.run_for(1s);
+  for (const RequestKind kind : {RequestKind::kRead, RequestKind::kCommit}) queue_counter("small", kind);
+  EXPECT_EQ(queued_counters.size(), 2);
 }
 
 TEST_P(AdmissionTest, ManyOfficesTogetherStayWithinTheLimit) {
   set_queueing(3000, 1000, 100ms);
   runtime.run_for(5s);
-  std::vector<TicketPointer> tickets;
-  for (int index = 0; index < 10'000; ++index) {
-    if (auto ticket = second.admission.admit({.office = std::to_string(index % 1000)}))
-      tickets.push_back(*ticket);
-  }
-  EXPECT_LE(tickets.size(), 350);
+  int admitted_count = 0;
+  for (int index = 0; index < 10'000; ++index)
+    admitted_count += queue_counter(std::to_string(index % 1000), RequestKind::kRead) ? 1 : 0;
+  EXPECT_LE(admitted_count, 350);
+}
+
+TEST_P(AdmissionTest, BacklogOfCommitsRefusesReadsBeforeCommits) {
+  counter_kind = RequestKind::kCommit;
+  set_queueing(3000, 1000, 100ms);
+  runtime.run_for(5s);
+  set_queueing(0, 1000, 100ms);
+  runtime.run_for(50ms);
+  EXPECT_FALSE(queue_counter("large", RequestKind::kRead));
+  EXPECT_TRUE(queue_counter("large", RequestKind::kCommit));
+}
+
+TEST_P(AdmissionTest, RequestsThatWaitForAFaultDoNotHoldUpOthers) {
+  int request_count = 0;
+  int started_count = 0;
+  repeat_task(10ms, [&] {
+    // The fault begins after 2 s, and its first 50 requests fill the window.
+    const bool is_stuck = ++request_count > 200 && (request_count <= 250 || request_count % 3 == 0);
+    send_counter({}, [&, is_stuck](const TicketPointer& ticket) {
+      ++started_count;
+      runtime.schedule(is_stuck ? 2500ms : 10ms, [=] {
+        const Error error{ErrorCode::kUnavailable, "stuck"};
+        if (is_stuck) ticket->record_reply(&error);
+      });
+    });
+  });
+  runtime.run_for(10s);
+  EXPECT_EQ(refused_counter_count, 0);
+  EXPECT_EQ(started_count, request_count);
+}
+
+TEST_P(AdmissionTest, LongerLatencyIsLearnedDuringAnOverload) {
+  set_queueing(3000, 1000, 100ms);
+  runtime.run_for(5s);
+  uses_queue = false;
+  counters_per_second = 1000;
+  get_counter_latency = [] { return 300ms; };
+  runtime.run_for(15s);
+  refused_counter_count = 0;
+  runtime.run_for(5s);
+  EXPECT_EQ(refused_counter_count, 0);
+}
+
+TEST_P(AdmissionTest, ShorterLatencyIsLearnedDuringAnOverload) {
+  counters_per_second = 500;
+  get_counter_latency = [] { return 400ms; };
+  runtime.run_for(10s);
+  set_queueing(3000, 1000, 100ms);
+  runtime.run_for(25s);
+  EXPECT_LE(count_counters(), 350);
+}
+
+TEST_P(AdmissionTest, BusyReplyToACountersSearchPausesBatchWork) {
+  start_clients(batch, 4);
+  const Error busy{ErrorCode::kResourceExhausted, "too many scans"};
+  repeat_task(100ms, [&, end_time = runtime.now() + 5s] {
+    if (runtime.now() > end_time) return;
+    send_counter({.kind = RequestKind::kScan},
+                 [&](const TicketPointer& ticket) { ticket->record_reply(&busy); });
+  });
+  runtime.run_for(1s);
+  EXPECT_EQ(measure_concurrency(batch, 4s), 0);
+  runtime.run_for(3s);
+  EXPECT_GT(measure_concurrency(batch, 1s), 0.95 * 4);
+}
+
+TEST_P(AdmissionTest, BatchWorkTakesNoMoreThanARepairGets) {
+  start_clients(batch, 8);
+  // The cost of ten requests a second.
+  second.load.get_own_load().set_repair_bytes_per_second(10 * kOperationCount * 2048);
+  second.load.get_own_load().set_is_fetching(true);
+  runtime.run_for(5s);
+  EXPECT_NEAR(measure_concurrency(batch, 20s) / (kServiceTime / 1.0s), 10, 2);
+  second.load.get_own_load().set_is_repair_link_limited(true);
+  runtime.run_for(3s);
+  EXPECT_GT(measure_concurrency(batch, 1s), 0.95 * 8);
 }
 
 TEST_P(AdmissionTest, OverloadShedsLowerClassesThenTheLargestOfficesReads) {
@@ -455,10 +548,10 @@ TEST_P(AdmissionTest, OverloadShedsLowerClassesThenTheLargestOfficesReads) {
   EXPECT_EQ(measure_concurrency(batch, 5s), 0);
   EXPECT_GT(batch.refused_count, 0);
   EXPECT_NEAR(refused_counter_count, 5 * 2000, 200);
-  EXPECT_LE(queued_counters.size(), 350);
-  while (auto ticket = second.admission.admit({.office = "large"})) queued_counters.push_back(*ticket);
-  EXPECT_TRUE(second.admission.admit({.office = "small"}));
-  EXPECT_TRUE(second.admission.admit({.office = "large", .is_commit = true}));
+  EXPECT_LE(count_counters(), 350);
+  while (queue_counter("large", RequestKind::kRead)) continue;
+  EXPECT_TRUE(queue_counter("small", RequestKind::kRead));
+  EXPECT_TRUE(queue_counter("large", RequestKind::kCommit));
 
   set_queueing(400, 1000, 0ms);
   runtime.run_for(5s);

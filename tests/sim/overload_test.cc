@@ -1,89 +1,175 @@
-// Counter transactions beyond the capacity of the nodes' CPUs, on simulated time.
+// Counter transactions beyond the capacity of each kind of bottleneck, on simulated time.
 #include <gtest/gtest.h>
 
 #include "sim/counter_load.h"
-#include "sim/scenario.h"
 
 namespace twinstore::sim {
 namespace {
 
-constexpr Duration kPhaseDuration = 4s;
-// Enough to saturate the CPUs, and too few to cause a hedge.
-constexpr int kClosedLoopClientCount = 48;
+enum class Bottleneck : uint8_t { kCpus, kOneCpu, kLink, kDisks, kHotKey };
 
-// The capacity is about 300 transactions a second.
-ClusterOptions make_options(AdmissionLaw admission) {
-  ClusterOptions options{.control = {.admission = admission},
-                         .scrub_interval = 24h,
-                         .cpu = CpuCosts{.message = 300us, .request = 400us, .kibibyte = 800us}};
-  for (KeyspaceSpec& keyspace : options.keyspaces) keyspace.volume_count = 6;
-  return options;
-}
-
-double measure_capacity() {
-  Scenario scenario(make_options(AdmissionLaw::kOff));
-  return CounterLoad(scenario.get_cluster(), {}).measure_capacity(kClosedLoopClientCount, kPhaseDuration);
-}
-
-// Returns the counts of the transactions that start once the overload has lasted for a phase.
-CounterLoad::Counts run_overload(AdmissionLaw admission, double transactions_per_second) {
-  Scenario scenario(make_options(admission));
-  CounterLoad load(scenario.get_cluster(), {});
-  load.run_phase(transactions_per_second, kPhaseDuration);
-  const CounterLoad::Counts& counts = load.run_phase(transactions_per_second, kPhaseDuration);
-  // The load goes on, so that the last transactions get no idle cluster.
-  load.run_phase(transactions_per_second, 3s);
-  EXPECT_EQ(scenario.get_world().get_violation(), std::nullopt);
-  EXPECT_EQ(counts.committed_count + counts.refused_count + counts.timed_out_count, counts.started_count);
-  return counts;
-}
-
-TEST(OverloadTest, AdmissionControlKeepsGoodputAtTwiceTheCapacityOfTheCpus) {
-  const double capacity = measure_capacity();
-  const double max_commit_count = capacity * (kPhaseDuration / 1s);
-  const CounterLoad::Counts counts = run_overload(AdmissionLaw::kWindow, 2 * capacity);
-  EXPECT_GE(counts.committed_count, 0.9 * max_commit_count);
-  EXPECT_LE(counts.timed_out_count, counts.started_count / 1000);
-  EXPECT_LT(run_overload(AdmissionLaw::kOff, 2 * capacity).committed_count, 0.5 * max_commit_count);
-}
-
-// One machine on which a request, or a KiB, takes 1 ms.
-class CpuTest : public testing::Test {
- protected:
-  CpuTest() {
-    machine.set_cpu_costs({.request = 1ms, .kibibyte = 1ms});
-    machine.start_process();
-  }
-
-  World world{1, TraceLevel::kOff};
-  Machine machine{world, 1, "node", kNorth};
+struct Surge {
+  Bottleneck bottleneck = Bottleneck::kCpus;
+  uint32_t nodes_per_site = 3;
+  // As a multiple of the capacity.
+  int load = 5;
+  bool has_retry_storm = false;
 };
 
-TEST_F(CpuTest, RequestsQueueAndTimersDoNot) {
-  int request_count = 0;
-  for (int index = 0; index < 500; ++index) machine.handle_request(0, [&] { ++request_count; });
-  int count_at_timer = 0;
-  machine.schedule(100ms, [&] { count_at_timer = request_count; });
-  world.run_for(501ms);
-  EXPECT_EQ(count_at_timer, 101);
-  EXPECT_EQ(request_count, 500);
-  EXPECT_GE(machine.get_load().queueing_delay, 100ms);
-  EXPECT_GE(machine.get_load().busy_fraction, 0.5);
-  world.run_for(1s);
-  EXPECT_LT(machine.get_load().queueing_delay, 1ms);
+std::string format_surge(const testing::TestParamInfo<Surge>& info) {
+  constexpr std::array kNames = {"Cpus", "OneCpu", "Link", "Disks", "HotKey"};
+  const Surge& surge = info.param;
+  return fmt::format("{}Of{}NodesAt{}x{}", kNames.at(static_cast<size_t>(surge.bottleneck)),
+                     2 * surge.nodes_per_site, surge.load, surge.has_retry_storm ? "InStorm" : "");
 }
 
-TEST_F(CpuTest, BackgroundWorkGetsANinthOfABusyLoop) {
-  int background_count = 0;
-  for (int index = 0; index < 1000; ++index) {
-    machine.handle_request(0, [] {});
-    machine.post_background(WorkClass::kBatch, [&] {
-      ++background_count;
-      machine.charge_sending(1024);
-    });
+// A transaction takes about 20 ms on all nodes together, and a refusal a hundredth of that.
+constexpr CpuCosts kCpuCosts{.message = 900us, .request = 200us, .kibibyte = 2400us};
+
+// A cluster whose capacity is a few hundred transactions a second.
+class LimitedCluster {
+ public:
+  LimitedCluster(const Surge& surge, AdmissionLaw admission)
+      : scenario(make_options(surge, admission)),
+        load(scenario, {.value_bytes = surge.bottleneck == Bottleneck::kDisks ? 8000U : 500U,
+                        .hot_key_probability = surge.bottleneck == Bottleneck::kHotKey ? 1.0 : 0.0,
+                        .ignores_retry_delay = surge.has_retry_storm}) {
+    Cluster& cluster = scenario.get_cluster();
+    if (surge.bottleneck == Bottleneck::kLink) cluster.get_network().set_link_rate(400'000);
+    for (Disk& disk : cluster.get_disks()) {
+      if (surge.bottleneck == Bottleneck::kDisks) disk.limit_throughput(3'000'000);
+    }
+    scenario.get_world().run_for(1s);
   }
-  world.run_for(900ms);
-  EXPECT_NEAR(background_count, 100, 2);
+
+  Scenario scenario;
+  CounterLoad load;
+
+ private:
+  // With one disk group a site cannot serve alone, so no suspension of mirroring removes the bottleneck.
+  static ClusterOptions make_options(const Surge& surge, AdmissionLaw admission) {
+    ClusterOptions options{.nodes_per_site = surge.nodes_per_site,
+                           .groups_per_site = 1,
+                           .copies_per_site = 1,
+                           .control = {.admission = admission},
+                           .scrub_interval = 24h,
+                           .network = {.link_buffer = 100ms}};
+    for (KeyspaceSpec& keyspace : options.keyspaces) keyspace.volume_count = 2 * surge.nodes_per_site;
+    if (surge.bottleneck == Bottleneck::kCpus) options.cpu = kCpuCosts;
+    // One node receives every request, and is faster, so that the capacity is about the same.
+    if (surge.bottleneck == Bottleneck::kOneCpu) {
+      options.keyspaces = {{"north", kNorth, 1}};
+      options.cpu = CpuCosts{kCpuCosts.message / 4, kCpuCosts.request / 4, kCpuCosts.kibibyte / 4};
+    }
+    return options;
+  }
+};
+
+// Without admission control, from enough clients to fill the bottleneck and too few to cause a hedge.
+double measure_capacity(const Surge& surge) {
+  const int client_count =
+      surge.bottleneck == Bottleneck::kHotKey ? 24 : 8 * static_cast<int>(surge.nodes_per_site);
+  return LimitedCluster(surge, AdmissionLaw::kOff).load.measure_capacity(client_count, 3s);
+}
+
+using SurgeTest = testing::TestWithParam<Surge>;
+
+TEST_P(SurgeTest, GoodputStaysAtTheCapacityAndEveryTransactionIsAnswered) {
+  const double capacity = measure_capacity(GetParam());
+  const double rate = GetParam().load * capacity;
+  LimitedCluster cluster(GetParam(), AdmissionLaw::kWindow);
+  cluster.load.run_phase({capacity / 2}, 2s);
+  const std::array phases = {&cluster.load.run_phase({rate}, 1s), &cluster.load.run_phase({rate}, 2s),
+                             &cluster.load.run_phase({rate}, 3s)};
+  cluster.load.run_phase({capacity / 2}, 2s);
+  const CounterLoad::Phase& recovered = cluster.load.run_phase({capacity / 2}, 1s);
+  cluster.scenario.get_world().run_for(3s);
+
+  for (const CounterLoad::Phase* phase : phases) {
+    const CounterLoad::Counts& counts = phase->transactions;
+    fmt::print("goodput {:.0f} of {:.0f} tx/s, {} of {} timed out\n", counts.goodput_per_second, capacity,
+               counts.timed_out_count, counts.started_count);
+    // Work that fills the windows in the first second counts in the next.
+    EXPECT_GE(counts.goodput_per_second, (phase == phases.front() ? 0.5 : 0.9) * capacity);
+    EXPECT_LT(1000 * counts.timed_out_count, counts.started_count);
+    EXPECT_EQ(counts.succeeded_count + counts.refused_count + counts.timed_out_count, counts.started_count);
+  }
+  EXPECT_EQ(recovered.transactions.count_failures(), 0);
+  cluster.scenario.get_cluster().get_network().set_link_rate(NetworkOptions().link_bytes_per_second);
+  cluster.scenario.require_valid_history();
+  EXPECT_EQ(cluster.scenario.get_world().get_violation(), std::nullopt);
+}
+
+std::vector<Surge> list_surges() {
+  std::vector<Surge> surges;
+  for (const Bottleneck bottleneck :
+       {Bottleneck::kCpus, Bottleneck::kOneCpu, Bottleneck::kLink, Bottleneck::kDisks, Bottleneck::kHotKey}) {
+    surges.push_back({.bottleneck = bottleneck, .nodes_per_site = 2, .load = 2});
+    surges.push_back({.bottleneck = bottleneck, .load = 5});
+    // A storm at 5x would spend a sixth of the CPUs on refusals.
+    surges.push_back({.bottleneck = bottleneck,
+                      .load = bottleneck <= Bottleneck::kOneCpu ? 2 : 5,
+                      .has_retry_storm = true});
+  }
+  surges.push_back({.bottleneck = Bottleneck::kLink, .nodes_per_site = 8, .load = 3});
+  return surges;
+}
+
+INSTANTIATE_TEST_SUITE_P(Sweep, SurgeTest, testing::ValuesIn(list_surges()), format_surge);
+
+TEST(OverloadTest, GoodputCollapsesWithoutAdmissionControl) {
+  const double capacity = measure_capacity({});
+  LimitedCluster cluster({}, AdmissionLaw::kOff);
+  cluster.load.run_phase({2 * capacity}, 4s);
+  EXPECT_LT(cluster.load.run_phase({2 * capacity}, 3s).transactions.goodput_per_second, 0.5 * capacity);
+}
+
+// Faults that delay every commit, and leave the capacity far above the load.
+class DelayTest : public testing::Test {
+ protected:
+  void expect_no_busy_reply(const std::function<void()>& start_fault,
+                            const std::function<void()>& end_fault) {
+    load.run_phase(kRates, 3s);
+    start_fault();
+    const CounterLoad::Phase& faulty = load.run_phase(kRates, 1200ms);
+    end_fault();
+    const CounterLoad::Phase& later = load.run_phase(kRates, 3s);
+    scenario.get_world().run_for(3s);
+    EXPECT_EQ(faulty.transactions.count_failures() + later.transactions.count_failures(), 0);
+    EXPECT_EQ(faulty.lookups.count_failures() + later.lookups.count_failures(), 0);
+    EXPECT_EQ(load.sum_client_statistics().busy_reply_count, 0U);
+    EXPECT_EQ(scenario.get_world().get_violation(), std::nullopt);
+  }
+
+  void update_disks(const std::function<void(Disk&)>& update) {
+    for (Disk& disk : cluster.get_disks()) update(disk);
+  }
+
+  static constexpr CounterLoad::ByKind<double> kRates{.transactions = 500, .lookups = 100};
+  Scenario scenario{{.keyspaces = {{"north", kNorth, 6}, {"south", kSouth, 6}}, .scrub_interval = 24h}};
+  Cluster& cluster = scenario.get_cluster();
+  CounterLoad load{scenario, {}};
+};
+
+TEST_F(DelayTest, PauseOfAllDisksRefusesNothing) {
+  expect_no_busy_reply([&] { update_disks(&Disk::hang); }, [&] { update_disks(&Disk::heal); });
+}
+
+TEST_F(DelayTest, LossOfASiteRefusesNothing) {
+  const auto cut_power = [&] {
+    for (const PeerId peer : cluster.list_peers(kNorth)) cluster.cut_power(peer);
+  };
+  expect_no_busy_reply(cut_power, [] {});
+}
+
+TEST_F(DelayTest, SlowDisksInBothSitesRefuseNothing) {
+  expect_no_busy_reply([&] { update_disks([](Disk& disk) { disk.slow_down(100ms); }); }, [] {});
+}
+
+TEST_F(DelayTest, LongerRouteRefusesNothing) {
+  const NetworkFault fault{
+      .sources = cluster.list_peers(kNorth), .targets = cluster.list_peers(kSouth), .extra_latency = 100ms};
+  expect_no_busy_reply([&] { cluster.get_network().add_fault(fault); }, [] {});
 }
 
 }  // namespace

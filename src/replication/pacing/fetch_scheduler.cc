@@ -77,6 +77,11 @@ void FetchScheduler::set_yielding(bool is_yielding) {
   if (std::exchange(is_yielding_, is_yielding) != is_yielding) schedule_grants();
 }
 
+bool FetchScheduler::is_fetching() const {
+  return !paths_[static_cast<size_t>(ResyncPath::kLink)].active.empty() ||
+         !paths_[static_cast<size_t>(ResyncPath::kSite)].active.empty();
+}
+
 void FetchScheduler::schedule_grants() {
   if (waiting_.empty() || std::exchange(are_grants_scheduled_, true)) return;
   runtime_.post(lifetime_.bind([this] { grant_permits(); }));

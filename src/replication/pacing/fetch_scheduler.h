@@ -26,6 +26,8 @@ class FetchScheduler {
 
   // Whether a replica waits only because of set_yielding().
   [[nodiscard]] bool is_holding_back() const { return is_yielding_ && !waiting_.empty(); }
+  // Whether a fetch from another node is in progress.
+  [[nodiscard]] bool is_fetching() const;
   [[nodiscard]] uint64_t get_fetched_bytes() const { return fetched_bytes_; }
   [[nodiscard]] wire::RepairReport make_report() const;
 

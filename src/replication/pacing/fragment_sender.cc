@@ -13,8 +13,11 @@ constexpr Duration kFragmentInterval = 2ms;
 constexpr int kMaxBurstFragmentCount = 3;
 // A target with this much unsent data is passed over.
 constexpr size_t kMaxUnsentBytes = 1 << 20;
-// A fragment leaves the window after this many times its duration, since its target may be dead or paused.
-constexpr int kAckTimeoutFactor = 6;
+// A fragment leaves the window after twice its duration and this much, since its target may be dead or
+// paused.
+constexpr Duration kAckTimeoutMargin = 200ms;
+// A window holds this many fragments, unless they have the minimum size.
+constexpr int kWindowFragmentCount = 4;
 
 double convert_to_seconds(Duration duration) { return duration / 1.0s; }
 
@@ -46,6 +49,12 @@ void FragmentSender::remove_transfers(const std::function<bool(const Transfer&)>
 }
 
 void FragmentSender::handle_ack(uint64_t sequence) {
+  remove_fragments(sequence);
+  // The window is too short to wait for the timer.
+  send_fragments();
+}
+
+void FragmentSender::remove_fragments(uint64_t sequence) {
   while (!unacknowledged_.empty() && unacknowledged_.front().sequence <= sequence) {
     acknowledged_bytes_ = unacknowledged_.front().sequence;
     ack_delay_ = std::min(ack_delay_.load(), runtime_.now() - unacknowledged_.front().send_time);
@@ -64,11 +73,13 @@ void FragmentSender::send_fragments() {
   const double interval_bytes = rate * convert_to_seconds(kFragmentInterval);
   credit_bytes_ = std::min(credit_bytes_ + rate * convert_to_seconds(now - std::exchange(credit_time_, now)),
                            kMaxBurstFragmentCount * interval_bytes);
-  const auto fragment_bytes =
-      static_cast<size_t>(std::clamp<double>(interval_bytes, kMinFragmentBytes, kMaxUnsentBytes));
   const Duration window = window_;
-  while (!unacknowledged_.empty() && now - unacknowledged_.front().send_time > kAckTimeoutFactor * window)
-    handle_ack(unacknowledged_.front().sequence);
+  const Duration fragment_duration =
+      window == 0ns ? kFragmentInterval : std::min(kFragmentInterval, window / kWindowFragmentCount);
+  const auto fragment_bytes = static_cast<size_t>(std::clamp<double>(
+      rate * convert_to_seconds(fragment_duration) + 1, kMinFragmentBytes, kMaxUnsentBytes));
+  while (!unacknowledged_.empty() && now - unacknowledged_.front().send_time > 2 * window + kAckTimeoutMargin)
+    remove_fragments(unacknowledged_.front().sequence);
   const auto has_room = [&] {
     return credit_bytes_ > 0 &&
            (unacknowledged_.empty() ||
@@ -85,8 +96,11 @@ void FragmentSender::send_fragments() {
   remove_transfers([&](const Transfer& transfer) {
     return transfer.offset == transfer.bytes.size() || now - transfer.service_time > kFetchTimeout;
   });
-  is_timer_set_ = !transfers_.empty();
-  if (is_timer_set_) runtime_.schedule(kFragmentInterval, [this] { send_fragments(); });
+  if (transfers_.empty() || std::exchange(is_timer_set_, true)) return;
+  runtime_.schedule(kFragmentInterval, [this] {
+    is_timer_set_ = false;
+    send_fragments();
+  });
 }
 
 void FragmentSender::send_fragment(Transfer& transfer, size_t max_bytes) {

@@ -24,9 +24,7 @@ class FragmentSender {
   // for the same copy.
   void queue_reply(NodeId target, std::string address, int priority, wire::FetchReply reply);
   void set_rate(double bytes_per_second) { rate_ = bytes_per_second; }
-  // Limits the unacknowledged data to what the rate sends in `duration`. If the path's capacity falls to 1/k,
-  // its queue then stays below k times `duration`, before any heartbeat could tell. By default there is no
-  // limit.
+  // Limits the unacknowledged data to what the rate sends in `duration`. By default there is no limit.
   void set_window(Duration duration) { window_ = duration; }
   // The path is one queue, so every earlier fragment has left it too.
   void handle_ack(uint64_t sequence);
@@ -54,6 +52,8 @@ class FragmentSender {
     Time send_time{};
   };
 
+  // Takes those up to `sequence` out of the window.
+  void remove_fragments(uint64_t sequence);
   void send_fragments();
   void send_fragment(Transfer& transfer, size_t max_bytes);
   void remove_transfers(const std::function<bool(const Transfer&)>& predicate);

@@ -4,9 +4,9 @@
 
 namespace twinstore {
 
-// The state of the whole cluster's work that ranks above repairs.
+// The state of the whole cluster's counter requests, which rank above repairs.
 struct LiveTraffic {
-  // Counters are refused, or batch work is held at its minimum.
+  // Counters wait for admission, or are refused.
   bool is_shed = false;
   // Live data waits in some node's send queue to the other site.
   bool has_link_backlog = false;

@@ -2,26 +2,27 @@
 
 #include <algorithm>
 
+#include "common/admission_times.h"
+#include "common/moving_average.h"
+
 namespace twinstore {
 namespace {
 
 // In bytes per second. The link's rates are those of a whole site.
 constexpr double kInitialLinkRate = 1e6;
 constexpr double kMinLinkRate = kInitialLinkRate / 8;
-// Of one node. It passes on a node's share of a 10 Gb/s link, and takes half of a 1 Gb/s port.
-constexpr double kMinSiteRate = 64e6;
-// The link's is far below the failure detector's timeout. Inside a site the minimum rate already rules out
-// starvation, and much of the variation comes from the repair's own use of the CPUs.
-constexpr Duration kMaxLinkThreshold = 50ms;
-constexpr Duration kMaxSiteThreshold = 3ms;
 constexpr double kUnpacedRate = 1e12;
-// The link's window covers its round trip and this much, for threads that wake late.
-constexpr Duration kWindowSlack = 40ms;
+// Fragments leave this much faster than the window's rate, so that the acknowledgements set the pace.
+constexpr double kPacingFactor = 1.5;
+// At a fixed rate, the window covers the round trip and this much.
+constexpr Duration kFixedRateWindowSlack = 40ms;
 // The link is full if it delays every fragment of an interval by this much. That holds for kLinkFullPeriod.
-constexpr Duration kFullLinkDelay = kWindowSlack / 2;
+constexpr Duration kFullLinkDelay = 20ms;
 constexpr Duration kLinkFullPeriod = 500ms;
 // Counters are slow if their mean latency exceeds two round trips of the link by this much.
 constexpr Duration kSlowCounterLatency = 100ms;
+// A shorter repair has not reached its rate, and needs no share.
+constexpr Duration kLastingRepairDuration = 1s;
 // A peer's figures count for this many heartbeat intervals.
 constexpr int kRecentIntervalCount = 10;
 
@@ -91,24 +92,31 @@ void RepairPacer::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbe
 }
 
 void RepairPacer::fill_heartbeat(wire::Heartbeat& heartbeat) const {
-  const auto get_queue_ms = [](const Path& path) {
-    const double seconds = static_cast<double>(path.sender.get_queued_bytes()) / path.rate.get_rate();
+  const auto get_queue_ms = [](const Path& path, double rate) {
+    const double seconds = static_cast<double>(path.sender.get_queued_bytes()) / rate;
     return static_cast<uint32_t>(std::min(seconds * 1000, double{UINT32_MAX}));
   };
   if (link_.is_active) {
-    heartbeat.mutable_repair()->set_link_bytes_per_second(static_cast<uint64_t>(link_.rate.get_rate()));
-    heartbeat.mutable_repair()->set_link_queue_ms(get_queue_ms(link_));
+    heartbeat.mutable_repair()->set_link_bytes_per_second(static_cast<uint64_t>(link_window_.get_rate()));
+    heartbeat.mutable_repair()->set_link_queue_ms(get_queue_ms(link_, link_window_.get_rate()));
   }
-  if (site_.is_active) heartbeat.mutable_repair()->set_site_queue_ms(get_queue_ms(site_));
+  if (site_.is_active)
+    heartbeat.mutable_repair()->set_site_queue_ms(get_queue_ms(site_, site_rate_.get_rate()));
 }
 
-bool RepairPacer::update_link_yielding(const LiveTraffic& live) {
+void RepairPacer::fill_load(wire::NodeLoad& load) const {
+  load.set_repair_bytes_per_second(static_cast<float>(sent_bytes_per_second_));
+  // An operator's fixed rate says nothing about what other work takes.
+  load.set_is_fetching(options_.resync_pacing == ResyncPacing::kDelay &&
+                       runtime_.now() - idle_time_ > kLastingRepairDuration);
+  load.set_is_repair_link_limited(link_.sender.get_queued_bytes() > 0);
+}
+
+bool RepairPacer::update_link_yielding(const LiveTraffic& live, std::optional<Duration> ack_delay) {
   const Time now = runtime_.now();
   if (link_.round_trip_time) link_round_trip_time_.add_sample(*link_.round_trip_time, now);
   const Duration round_trip_time = link_round_trip_time_.get_minimum();
-  const std::optional<Duration> ack_delay = link_.sender.take_ack_delay();
   if (round_trip_time == Duration::max()) return false;
-  link_.is_window_full = ack_delay && *ack_delay - kWindowSlack > link_.rate.get_min_round_trip_time();
   if (live.has_link_backlog || (ack_delay && *ack_delay > round_trip_time + kFullLinkDelay))
     link_full_until_ = now + kLinkFullPeriod;
   return now < link_full_until_ &&
@@ -118,11 +126,17 @@ bool RepairPacer::update_link_yielding(const LiveTraffic& live) {
 void RepairPacer::adjust(const LiveTraffic& live) {
   if (std::exchange(checked_revision_, map_.get_revision()) != map_.get_revision())
     has_last_copy_repair_ = has_last_copy_repair(map_);
-  const bool is_paced = options_.resync_pacing != ResyncPacing::kOff;
-  scheduler_.set_yielding(is_paced && (live.is_shed || has_last_copy_repair_));
-
+  if (!scheduler_.is_fetching()) idle_time_ = runtime_.now();
+  scheduler_.set_yielding(options_.resync_pacing != ResyncPacing::kOff &&
+                          (live.is_shed || has_last_copy_repair_));
   std::erase_if(peers_, [&](const auto& entry) { return !map_.get_nodes().contains(entry.first); });
-  double rate_sum = link_.rate.get_rate();
+  const uint64_t sent_bytes = adjust_link(live) + adjust_site();
+  update_average(sent_bytes_per_second_, static_cast<double>(sent_bytes) / (heartbeat_interval_ / 1.0s),
+                 heartbeat_interval_, kFastTimeConstant);
+}
+
+double RepairPacer::compute_mean_link_rate() const {
+  double rate_sum = link_window_.get_rate();
   int sender_count = 1;
   for (const auto& [id, peer] : peers_) {
     if (!is_recent(peer.heartbeat_time) || peer.repair.link_bytes_per_second() == 0 || is_remote(id))
@@ -130,41 +144,56 @@ void RepairPacer::adjust(const LiveTraffic& live) {
     rate_sum += static_cast<double>(peer.repair.link_bytes_per_second());
     ++sender_count;
   }
-  const double site_node_count = std::max(1.0, static_cast<double>(map_.get_nodes().size()) / 2);
-  adjust_path(link_, {.initial_rate = kInitialLinkRate / site_node_count,
-                      .min_rate = kMinLinkRate / site_node_count,
-                      .max_threshold = kMaxLinkThreshold,
-                      .mean_rate = rate_sum / sender_count,
-                      .must_yield = update_link_yielding(live)});
-  adjust_path(site_, {.initial_rate = kMinSiteRate,
-                      .min_rate = kMinSiteRate,
-                      .max_threshold = kMaxSiteThreshold,
-                      .mean_rate = site_.rate.get_rate()});
-
-  link_.sender.set_rate(options_.resync_pacing == ResyncPacing::kDelay ? link_.rate.get_rate()
-                        : is_paced ? static_cast<double>(options_.resync_bytes_per_second)
-                                   : kUnpacedRate);
-  link_.sender.set_window(link_.rate.get_min_round_trip_time() + kWindowSlack);
-  site_.sender.set_rate(is_paced ? site_.rate.get_rate() : kUnpacedRate);
+  return rate_sum / sender_count;
 }
 
-void RepairPacer::adjust_path(Path& path, SendRate::Sample sample) {
+uint64_t RepairPacer::adjust_link(const LiveTraffic& live) {
+  const std::optional<Duration> ack_delay = link_.sender.take_ack_delay();
+  const bool must_yield = update_link_yielding(live, ack_delay);
+  if (ack_delay) link_.round_trip_time = std::min(*ack_delay, link_.round_trip_time.value_or(*ack_delay));
+  const uint64_t sent_bytes = finish_interval(link_);
+  const double site_node_count = std::max(1.0, static_cast<double>(map_.get_nodes().size()) / 2);
+  link_window_.add_sample({.interval = heartbeat_interval_,
+                           .round_trip_time = link_.previous_round_trip_time,
+                           .has_queued_data = link_.sender.get_queued_bytes() > 0,
+                           .sent_bytes = sent_bytes,
+                           .initial_rate = kInitialLinkRate / site_node_count,
+                           .min_rate = kMinLinkRate / site_node_count,
+                           .mean_rate = compute_mean_link_rate(),
+                           .must_yield = must_yield});
+  const Duration round_trip_time = link_window_.get_min_round_trip_time();
+  if (options_.resync_pacing == ResyncPacing::kDelay) {
+    link_.sender.set_rate(kPacingFactor * link_window_.get_rate());
+    link_.sender.set_window(std::chrono::ceil<Duration>(round_trip_time / kPacingFactor));
+  } else {
+    const bool is_paced = options_.resync_pacing != ResyncPacing::kOff;
+    link_.sender.set_rate(is_paced ? static_cast<double>(options_.resync_bytes_per_second) : kUnpacedRate);
+    link_.sender.set_window(round_trip_time + kFixedRateWindowSlack);
+  }
+  return sent_bytes;
+}
+
+uint64_t RepairPacer::adjust_site() {
+  const bool has_sample = site_.round_trip_time.has_value();
+  const uint64_t sent_bytes = finish_interval(site_);
+  const double allowed_bytes = site_rate_.get_rate() * (heartbeat_interval_ / 1.0s);
+  site_rate_.add_sample({.interval = heartbeat_interval_,
+                         .round_trip_time = site_.previous_round_trip_time,
+                         .is_active = site_.is_active,
+                         .is_limited = has_sample && site_.sender.get_queued_bytes() > 0 &&
+                                       2 * static_cast<double>(sent_bytes) >= allowed_bytes});
+  site_.sender.set_rate(options_.resync_pacing != ResyncPacing::kOff ? site_rate_.get_rate() : kUnpacedRate);
+  return sent_bytes;
+}
+
+uint64_t RepairPacer::finish_interval(Path& path) const {
   const uint64_t total_bytes = path.sender.get_sent_bytes();
   const uint64_t sent_bytes = total_bytes - std::exchange(path.previous_sent_bytes, total_bytes);
-  const double allowed_bytes = path.rate.get_rate() * (heartbeat_interval_ / 1.0s);
   path.is_active = sent_bytes > 0 || path.sender.get_queued_bytes() > 0;
   // Silence is a round trip that is still growing.
-  const bool has_sample = path.round_trip_time.has_value();
   path.previous_round_trip_time = std::exchange(path.round_trip_time, std::nullopt)
                                       .value_or(path.previous_round_trip_time + heartbeat_interval_);
-  sample.interval = heartbeat_interval_;
-  sample.round_trip_time = path.previous_round_trip_time;
-  sample.is_active = path.is_active;
-  sample.sent_bytes = sent_bytes;
-  sample.is_limited =
-      has_sample && !path.is_window_full && path.sender.get_queued_bytes() > 0 &&
-      2 * static_cast<double>(sent_bytes + FragmentSender::kMinFragmentBytes) >= allowed_bytes;
-  path.rate.add_sample(sample);
+  return sent_bytes;
 }
 
 }  // namespace twinstore

@@ -8,13 +8,14 @@
 #include "common/rolling_minimum.h"
 #include "replication/pacing/fetch_scheduler.h"
 #include "replication/pacing/fragment_sender.h"
+#include "replication/pacing/link_window.h"
 #include "replication/pacing/live_traffic.h"
-#include "replication/pacing/send_rate.h"
+#include "replication/pacing/site_rate.h"
 
 namespace twinstore {
 
 // Paces a node's resynchronization. As a target it schedules the fetches. As a source it sends the replies
-// from the bulk thread, at one rate across the link and another inside the site.
+// from the bulk thread, within a window across the link and at a rate inside the site.
 class RepairPacer final : public ResyncPacer {
  public:
   // The thread of `bulk` stops before the pacer is destroyed.
@@ -33,6 +34,8 @@ class RepairPacer final : public ResyncPacer {
   void handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat,
                         std::optional<Duration> round_trip_time);
   void fill_heartbeat(wire::Heartbeat& heartbeat) const;
+  // Sets the fields by which batch work and reports leave repairs their share.
+  void fill_load(wire::NodeLoad& load) const;
   // Call once per heartbeat interval.
   void adjust(const LiveTraffic& live);
 
@@ -47,14 +50,11 @@ class RepairPacer final : public ResyncPacer {
  private:
   struct Path {
     FragmentSender sender;
-    SendRate rate;
     // The shortest of the current interval, and the sample of the previous one.
     std::optional<Duration> round_trip_time;
     Duration previous_round_trip_time{};
     uint64_t previous_sent_bytes = 0;
     bool is_active = false;
-    // The window, which grows with the rate, held the data back. A higher rate would only lengthen the queue.
-    bool is_window_full = false;
   };
 
   struct Peer {
@@ -64,10 +64,14 @@ class RepairPacer final : public ResyncPacer {
 
   [[nodiscard]] bool is_remote(NodeId node) const { return map_.are_in_different_sites(node_, node); }
   [[nodiscard]] bool is_recent(Time time) const;
-  // Whether the link is full while higher-priority work is slow or refused.
-  bool update_link_yielding(const LiveTraffic& live);
-  // `sample` holds only the rates, the threshold and `must_yield`.
-  void adjust_path(Path& path, SendRate::Sample sample);
+  // Whether the link is full while counters are slow or refused. `ack_delay` is the interval's shortest.
+  bool update_link_yielding(const LiveTraffic& live, std::optional<Duration> ack_delay);
+  // Of the active senders in this node's site.
+  [[nodiscard]] double compute_mean_link_rate() const;
+  // These return the bytes sent in the interval.
+  uint64_t adjust_link(const LiveTraffic& live);
+  uint64_t adjust_site();
+  uint64_t finish_interval(Path& path) const;
 
   const NodeId node_;
   ControlOptions options_;
@@ -77,10 +81,16 @@ class RepairPacer final : public ResyncPacer {
   FetchScheduler scheduler_{runtime_};
   Path link_;
   Path site_;
-  // Unlike the minimum of `link_.rate`, it does not adopt a queue that lasts for seconds.
+  LinkWindow link_window_;
+  SiteRate site_rate_;
+  // On both paths.
+  double sent_bytes_per_second_ = 0;
+  // Unlike the minimum of `link_window_`, it does not adopt a queue that lasts for seconds.
   RollingMinimum link_round_trip_time_;
   // The link counts as full until this time.
   Time link_full_until_ = Time::min();
+  // When no fetch was last in progress.
+  Time idle_time_ = runtime_.now();
   std::map<NodeId, Peer> peers_;
   Revision checked_revision_ = 0;
   bool has_last_copy_repair_ = false;
