@@ -63,6 +63,7 @@ v1::HealthFinding make_suspension_finding(const v1::SiteStatus& site) {
       "the "
       "other site.",
       cause == v1::SUSPENSION_CAUSE_STORAGE ? "Check the site's disks, controllers and storage network. "
+      : cause == v1::SUSPENSION_CAUSE_NODES ? "Check the site's hosts and its local network. "
       : cause == v1::SUSPENSION_CAUSE_LINK
           ? "Check the rate and the packet loss of the link between the sites. "
           : ""));
@@ -75,10 +76,11 @@ v1::HealthFinding make_slow_site_finding(const std::string& site_name, std::stri
   finding.set_health(v1::HEALTH_OK);
   finding.set_message(fmt::format("Mirroring to site {} delays commits: {}", site_name, evidence));
   finding.add_names(site_name);
-  finding.set_action(fmt::format(
-      "Check its disks or the link. Mirroring continues while counters are on time, or the other site "
-      "cannot serve alone. To trade redundancy for latency, run `twinstore site suspend {}`.",
-      site_name));
+  finding.set_action(
+      fmt::format("Check its disks, its hosts or the link. Mirroring continues while counters are on time, "
+                  "or the other site "
+                  "cannot serve alone. To trade redundancy for latency, run `twinstore site suspend {}`.",
+                  site_name));
   return finding;
 }
 

@@ -50,8 +50,14 @@ inline constexpr PeerLimit kDiskProbeLimit{16, 30ms};
 inline constexpr PeerLimit kDiskReadLimit{16, 500ms};
 // A node's heartbeat round trips, against the other nodes of its site.
 inline constexpr PeerLimit kNodeLimit{4, 15ms};
-// A site's median disk against the other site's, and the backlog of the link against that inside the sites.
+// A site's median disk and median round trip against the other site's, and the backlog of the link against
+// that inside the sites.
 inline constexpr PeerLimit kSiteLimit{8, 50ms};
+// The same while counters are refused. Admission control then keeps the backlog short, whatever the fault.
+inline constexpr PeerLimit kRefusingSiteLimit{8, 20ms};
+// A suspended site must also stay within this, which no pause excuses. A shortage of processor time hides
+// blame, and is no evidence that the site keeps up.
+inline constexpr PeerLimit kTrialLimit{2, 125ms};
 // A write passes through several threads, and each may pause for as long as the event loop did.
 inline constexpr int kPauseFactor = 3;
 
@@ -70,6 +76,8 @@ inline constexpr Duration kMinSlowDiskPeriod = 400ms;
 inline constexpr Duration kHungReadPeriod = 2s;
 inline constexpr Duration kSlowNodePeriod = 1500ms;
 inline constexpr Duration kSuspensionPeriod = 3s;
+// Time without harm takes this many times longer to cancel it, so recurring harm adds up.
+inline constexpr int kHarmMemoryFactor = 4;
 // For a site that is on trial, or has just passed one.
 inline constexpr Duration kRelapsePeriod = 750ms;
 
@@ -92,7 +100,8 @@ inline constexpr Duration kSiteTrialPeriod = 8s;
 // A commit waits for two syncs, and each may wait for the one in progress.
 static_assert(4 * kSiteLimit.floor <= kLateCommitLatency);
 // The smallest part that explains a delay is judged first, and by the lower floor.
-static_assert(kDiskWriteLimit.floor < kSiteLimit.floor && kNodeLimit.floor < kSiteLimit.floor);
+static_assert(std::max(kDiskWriteLimit.floor, kNodeLimit.floor) < kRefusingSiteLimit.floor &&
+              kRefusingSiteLimit.floor < kSiteLimit.floor && kTrialLimit.floor < kLateCommitLatency);
 static_assert(std::max({kSlowDiskPeriod, kHungReadPeriod, kSlowNodePeriod, kPartialCutAge}) <
               kSuspensionPeriod);
 // One sample must not decide, however long it counts.

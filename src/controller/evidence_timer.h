@@ -26,11 +26,12 @@ class ConditionTimer {
 // is neither reset by one good sample nor filled by occasional bad ones.
 class EvidenceTimer {
  public:
-  // Returns whether the condition holds, and that time has reached `period`.
-  bool add_sample(bool holds, Time now, Duration period) {
+  // Returns whether the condition holds, and that time has reached `period`. Time in which it does not hold
+  // counts divided by `memory_factor`.
+  bool add_sample(bool holds, Time now, Duration period, int memory_factor = 1) {
     // A longer gap between samples is a pause of a process, and no evidence.
     const Duration elapsed = std::min(now - std::exchange(sample_time_, now).value_or(now), 2 * kDelayWindow);
-    total_ = std::clamp(total_ + (holds ? elapsed : -elapsed), 0ns, period);
+    total_ = std::clamp(total_ + (holds ? elapsed : -elapsed / memory_factor), 0ns, period);
     return holds && total_ == period;
   }
 

@@ -29,12 +29,17 @@ Duration get_median_pause(const std::vector<const NodeRecord*>& records) {
   return select_lower_median(std::vector(pauses.begin(), pauses.end()));
 }
 
+bool are_counters_refused(const std::vector<const NodeRecord*>& records) {
+  return std::ranges::any_of(
+      records, [](const NodeRecord* record) { return record->report.delays().is_refusing_counters(); });
+}
+
 bool are_counters_harmed(const std::vector<const NodeRecord*>& records) {
+  if (are_counters_refused(records)) return true;
   uint64_t late_count = 0;
   uint64_t timely_count = 0;
   for (const NodeRecord* record : records) {
     const wire::DelayReport& delays = record->report.delays();
-    if (delays.is_refusing_counters()) return true;
     late_count += delays.late_commit_count();
     timely_count += delays.timely_commit_count();
   }
@@ -56,6 +61,12 @@ bool is_catching_up(const ClusterMap& map, SiteId site) {
 }
 
 }  // namespace
+
+Duration SiteMonitor::get_delay_limit(Duration peer_delay, Duration excused_delay) const {
+  if (stage_ == Stage::kMirroring)
+    return (are_counters_refused_ ? kRefusingSiteLimit : kSiteLimit).get_limit(peer_delay, excused_delay);
+  return std::min(kSiteLimit.get_limit(peer_delay, excused_delay), kTrialLimit.get_limit(peer_delay, 0ns));
+}
 
 // A disk's delay is the age of its oldest operation. Unlike its average latency, that needs no finished
 // write, and is current for an evicted disk, which is still probed.
@@ -82,7 +93,7 @@ std::array<std::optional<SiteMonitor::Blame>, 2> SiteMonitor::blame_storage(cons
     const Duration peer_delay = medians[1 - site];
     const Duration pause = get_median_pause(list_current_records(map, reports, now, site));
     if (delays[1 - site].empty() || peer_delay == Duration::max() ||
-        medians[site] <= kSiteLimit.get_limit(peer_delay, kPauseFactor * pause)) {
+        medians[site] <= get_delay_limit(peer_delay, kPauseFactor * pause)) {
       continue;
     }
     const bool are_evicted = medians[site] == Duration::max();
@@ -96,6 +107,27 @@ std::array<std::optional<SiteMonitor::Blame>, 2> SiteMonitor::blame_storage(cons
   return blames;
 }
 
+// A node that waits for a processor, or whose site's network is slow, answers heartbeats late. One that its
+// own load keeps busy does not: its event loop pauses for them.
+std::optional<SiteMonitor::Blame> SiteMonitor::blame_nodes(const ClusterMap& map, const ReportTable& reports,
+                                                           SiteId site, Time now) const {
+  const auto find_median_round_trip = [&](SiteId measured_site) -> std::optional<Duration> {
+    std::vector<Duration> round_trips;
+    for (const NodeRecord* record : list_current_records(map, reports, now, measured_site)) {
+      if (record->report.site_round_trip_us() != 0)
+        round_trips.push_back(record->report.site_round_trip_us() * 1us);
+    }
+    return round_trips.empty() ? std::nullopt : std::optional(select_lower_median(round_trips));
+  };
+  const std::optional<Duration> delay = find_median_round_trip(site);
+  const std::optional<Duration> peer_delay = find_median_round_trip(1 - site);
+  if (!delay || !peer_delay || *delay <= get_delay_limit(*peer_delay, 0ns)) return std::nullopt;
+  return Blame{
+      Suspension::CAUSE_NODES, *delay,
+      fmt::format("most of its nodes took {} ms or more to answer each other, against {} ms in site {}",
+                  *delay / 1ms, *peer_delay / 1ms, get_site_name(map, 1 - site))};
+}
+
 // The connections that carry the most data fall behind first, so the longest backlog counts. A node that is
 // overloaded or has a slow port falls behind inside its site too.
 std::optional<SiteMonitor::Blame> SiteMonitor::blame_link(const ClusterMap& map, const ReportTable& reports,
@@ -107,8 +139,7 @@ std::optional<SiteMonitor::Blame> SiteMonitor::blame_link(const ClusterMap& map,
   }
   const Duration delay = link_backlog_.get_maximum();
   const Duration peer_delay = site_backlog_.get_maximum();
-  if (delay <= kSiteLimit.get_limit(peer_delay, kPauseFactor * get_median_pause(records)))
-    return std::nullopt;
+  if (delay <= get_delay_limit(peer_delay, kPauseFactor * get_median_pause(records))) return std::nullopt;
   return Blame{Suspension::CAUSE_LINK, delay,
                fmt::format("writes waited {} ms for the link, against {} ms inside the sites", delay / 1ms,
                            peer_delay / 1ms)};
@@ -131,7 +162,8 @@ void SiteMonitor::follow_map(const ClusterMap& map, Time now) {
 bool SiteMonitor::add_harm_sample(SiteId site, bool is_harmful, Time now) {
   const bool is_relapse =
       stage_ == Stage::kTrial || backoffs_[site].has_returned_within(kSiteTrialPeriod, now);
-  return harm_timers_[site].add_sample(is_harmful, now, is_relapse ? kRelapsePeriod : kSuspensionPeriod);
+  return harm_timers_[site].add_sample(is_harmful, now, is_relapse ? kRelapsePeriod : kSuspensionPeriod,
+                                       is_relapse ? 1 : kHarmMemoryFactor);
 }
 
 void SiteMonitor::suspend_site(const ClusterMap& map, SiteId site, const Blame& blame, ClusterView& view) {
@@ -161,7 +193,11 @@ std::map<SiteId, std::string> SiteMonitor::describe_slow_sites(Time now) const {
 void SiteMonitor::update_suspension(const ClusterMap& map, const ReportTable& reports, Time now,
                                     ClusterView& view) {
   follow_map(map, now);
+  are_counters_refused_ = are_counters_refused(list_current_records(map, reports, now));
   std::array<std::optional<Blame>, 2> blames = blame_storage(map, reports, view, now);
+  for (const SiteId site : {0U, 1U}) {
+    if (!blames[site]) blames[site] = blame_nodes(map, reports, site, now);
+  }
   if (std::optional<Blame> link = blame_link(map, reports, now); link && !blames[0] && !blames[1])
     blames[stage_ == Stage::kMirroring ? 1 - choose_favoured_site(map) : suspended_site_] = std::move(link);
 

@@ -14,8 +14,8 @@
 
 namespace twinstore {
 
-// Judges each site's storage, and the link, as a whole. It suspends mirroring to a site that harms counters,
-// puts the site on trial after a backoff, and resumes mirroring once the site has kept up.
+// Judges each site's storage and nodes, and the link, as a whole. It suspends mirroring to a site that harms
+// counters, puts the site on trial after a backoff, and resumes mirroring once the site has kept up.
 //
 // The state is the map's `mirroring_suspension`, so it survives this process and an operator can change it.
 class SiteMonitor {
@@ -37,8 +37,11 @@ class SiteMonitor {
     bool are_disks_evicted = false;
   };
 
+  [[nodiscard]] Duration get_delay_limit(Duration peer_delay, Duration excused_delay) const;
   std::array<std::optional<Blame>, 2> blame_storage(const ClusterMap& map, const ReportTable& reports,
                                                     const ClusterView& view, Time now);
+  [[nodiscard]] std::optional<Blame> blame_nodes(const ClusterMap& map, const ReportTable& reports,
+                                                 SiteId site, Time now) const;
   std::optional<Blame> blame_link(const ClusterMap& map, const ReportTable& reports, Time now);
   [[nodiscard]] const Blame* find_lasting_blame(SiteId site, Time now) const;
   void follow_map(const ClusterMap& map, Time now);
@@ -49,6 +52,7 @@ class SiteMonitor {
 
   Stage stage_ = Stage::kMirroring;
   SiteId suspended_site_ = 0;
+  bool are_counters_refused_ = false;
   // When counters were last harmed.
   Time harm_time_ = Time::min();
   std::map<DiskId, RecentWindow<Duration>> disk_delays_;

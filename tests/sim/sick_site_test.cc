@@ -264,6 +264,38 @@ TEST_F(SickSiteTest, StatusAndEventsNameTheCause) {
   EXPECT_EQ(get_scenario().put("north/y", "text").value().durability(), v1::DURABILITY_TWO_DISK_GROUPS);
 }
 
+TEST_F(SickSiteTest, SiteWithASlowLocalNetworkIsSuspended) {
+  start_sites();
+  const std::vector<PeerId> nodes = get_cluster().list_nodes(kNorth);
+  const FaultId fault = get_network().add_fault({.sources = nodes, .targets = nodes, .extra_latency = 100ms});
+  run_for(kRecoveryLimit);
+  const Totals totals = measure_commits([&] { run_for(10s); });
+  EXPECT_EQ(get_cause(), Suspension::CAUSE_NODES);
+  EXPECT_EQ(totals.failed_count + totals.late_count, 0);
+  get_network().remove_fault(fault);
+  EXPECT_TRUE(wait_until([&] { return !get_settings().has_mirroring_suspension(); }));
+}
+
+TEST_F(SickSiteTest, RecurringHarmSuspendsASite) {
+  start_sites();
+  for (int round = 0; round < 6; ++round) {
+    update_disks(kNorth, [](Disk& disk) { disk.slow_down(220ms); });
+    run_for(1200ms);
+    update_disks(kNorth, &Disk::heal);
+    run_for(2500ms);
+  }
+  EXPECT_GE(count_events("MIRRORING_SUSPENDED"), 1);
+}
+
+TEST_F(SickSiteTest, DelaysInTheOtherSiteAreNoEvidenceThatASuspendedSiteKeepsUp) {
+  start_sites();
+  update_disks(kNorth, [](Disk& disk) { disk.slow_down(220ms); });
+  ASSERT_TRUE(wait_until([&] { return get_cause() == Suspension::CAUSE_STORAGE; }));
+  update_disks(kSouth, [](Disk& disk) { disk.slow_down(40ms); });
+  run_for(3 * kSiteTrialPeriod);
+  EXPECT_EQ(count_events("MIRRORING_TRIAL"), 0);
+}
+
 TEST_F(SickSiteTest, EquallySlowSitesAreNotSuspended) {
   start_sites();
   for (const SiteId site : {kNorth, kSouth})
