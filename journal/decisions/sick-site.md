@@ -108,3 +108,14 @@ The reachability graph, the overload detector and the rule for unstable round tr
 - A commit that takes a slow link for over 3 s can suspend a site, each time that the link has been idle long enough for its return.
 - A site whose processors or local network are slow as a whole is not judged.
 - A returning site needs up to twice the usual link rate in one direction until failback, so a link with less to spare may keep it out until the load falls.
+
+## Later changes
+
+The first, second and fourth of those points are closed, each with a simulator test; none was run on real processes.
+
+| Change | Reason |
+|---|---|
+| A suspended site must stay below 125 ms or twice its peer's delay, and no pause excuses it | In the failed run, 197 ms inside the sites allowed 1.6 s on the link. It now allows 0.4 s. |
+| Time without harm counts a quarter | Harm in a third of the time adds up. |
+| A site's median round trip inside itself is compared with the other's | It covers a slow local network and hosts that withhold processors. A busy event loop pauses for heartbeats, so a surge does not count. |
+| The floor is 20 ms while counters are refused | The [counter windows](counter-window.md) hold a commit near 100 ms, so a sick site's delay may never reach 50 ms. This is by reasoning. |

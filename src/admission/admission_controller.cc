@@ -14,9 +14,10 @@ constexpr double kBytesPerUnit = 2048;
 constexpr double kMaxCompactionDebt = 0.6;
 constexpr Duration kCounterRetryDelay = 100ms;
 // In an overload, the queue at which reads and commits are refused, as a multiple of the window. Commits have
-// room for the transactions whose reads were admitted before the queue reached the lower length.
+// room for the transactions whose reads were admitted before the queue reached the lower length. A refused
+// commit returns with its body, and a waiting one costs nothing.
 constexpr double kReadQueueWindowCount = 0.5;
-constexpr double kCommitQueueWindowCount = 2;
+constexpr double kCommitQueueWindowCount = 8;
 // Also bounds the requests that need no window, because they wait for a stopped volume.
 constexpr size_t kMaxCounterCount = 16384;
 // A window grows to fit a burst within a few latencies.

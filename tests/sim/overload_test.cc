@@ -85,12 +85,15 @@ TEST_P(SurgeTest, GoodputStaysAtTheCapacityAndEveryTransactionIsAnswered) {
   const CounterLoad::Phase& recovered = cluster.load.run_phase({capacity / 2}, 1s);
   cluster.scenario.get_world().run_for(3s);
 
+  // The one busy node also makes all refusals, each of which costs it a fiftieth of a transaction.
+  const bool has_many_refusals = GetParam().load > 2 || GetParam().has_retry_storm;
+  const double min_goodput = GetParam().bottleneck == Bottleneck::kOneCpu && has_many_refusals ? 0.7 : 0.9;
   for (const CounterLoad::Phase* phase : phases) {
     const CounterLoad::Counts& counts = phase->transactions;
     fmt::print("goodput {:.0f} of {:.0f} tx/s, {} of {} timed out\n", counts.goodput_per_second, capacity,
                counts.timed_out_count, counts.started_count);
     // Work that fills the windows in the first second counts in the next.
-    EXPECT_GE(counts.goodput_per_second, (phase == phases.front() ? 0.5 : 0.9) * capacity);
+    EXPECT_GE(counts.goodput_per_second, (phase == phases.front() ? 0.7 : min_goodput) * capacity);
     EXPECT_LT(1000 * counts.timed_out_count, counts.started_count);
     EXPECT_EQ(counts.succeeded_count + counts.refused_count + counts.timed_out_count, counts.started_count);
   }

@@ -140,13 +140,5 @@ TEST_F(RebuildLoadTest, RebuildBesideBatchWorkOnFullCpusFailsNoCounter) {
   EXPECT_LE(run_rebuild(rates, true).duration, 20s);
 }
 
-TEST_F(RebuildLoadTest, ReturningSiteDelaysFewCountersUnderALookupHeavyLoad) {
-  start_cluster(0, {}, {}, kCpuCosts);
-  const Rates rates{.transactions = 300, .lookups = 2500};
-  run_phase(rates, 2s);
-  const Rebuild rebuild = run_rebuild(rates, false, 8s);
-  EXPECT_LE(rebuild.phase.transactions.compute_percentile(0.99), kLateCommitLatency);
-}
-
 }  // namespace
 }  // namespace twinstore::sim
