@@ -479,7 +479,8 @@ TEST_P(AdmissionTest, RequestsThatWaitForAFaultDoNotHoldUpOthers) {
   int started_count = 0;
   repeat_task(10ms, [&] {
     // The fault begins after 2 s, and its first 50 requests fill the window.
-    const bool is_stuck = ++request_count > 200 && (request_count <= 250 || request_count % 3 == 0);
+    ++request_count;
+    const bool is_stuck = request_count > 200 && (request_count <= 250 || request_count % 3 == 0);
     send_counter({}, [&, is_stuck](const TicketPointer& ticket) {
       ++started_count;
       runtime.schedule(is_stuck ? 2500ms : 10ms, [=] {

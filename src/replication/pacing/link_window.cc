@@ -1,5 +1,7 @@
 #include "replication/pacing/link_window.h"
 
+#include <cmath>
+
 namespace twinstore {
 namespace {
 
