@@ -170,7 +170,8 @@ using SlowOwnerScanTest = ScenarioTest;
 TEST_F(SlowOwnerScanTest, ScansBeyondTheReadBacklogAreRefusedAtOnce) {
   constexpr int kScanCount = 400;
   // One node's window would keep them from the owner. Those of many nodes would not.
-  start_cluster({.copies_per_site = 1, .control = {.admission = AdmissionLaw::kOff}, .scrub_interval = 2400h});
+  start_cluster(
+      {.copies_per_site = 1, .control = {.admission = AdmissionLaw::kOff}, .scrub_interval = 2400h});
   ASSERT_TRUE(put_text("old"));
   Client& client = get_cluster().add_client(kNorth, {1}, {.route_to_owners = false, .max_retry_tokens = 0});
   get_cluster().get_disk(get_owner()).slow_down(60ms);
