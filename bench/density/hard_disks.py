@@ -28,6 +28,7 @@ READ_COUNT = 3
 WRITE_COUNT = 6
 VALUE_BYTES = 300
 BULK_BATCH_SIZE = 2000
+MOVE_TIMEOUT_S = 120
 DISK_FIELDS = ("name", "state", "replicaCount", "commitLogReplicaCount", "syncLatencyUs")
 
 
@@ -97,6 +98,16 @@ def add_commit_log_disks(programs: Path, directory: Path) -> None:
     for path in directory.glob("*-0[0-9]/topology.toml"):
         path.write_text(re.sub(r'("[^"]*/d02")', r'{directory = \1, holds = "commit-logs"}', path.read_text()))
     run_lab(programs, directory, "up")
+    with Client(ClientConfig.read_file(directory / "client.json"), timeout=30) as client:
+        deadline = time.monotonic() + MOVE_TIMEOUT_S
+        # The volumes leave those disks, and the commit logs the others.
+        while any(
+            disk["commitLogReplicaCount"] != (disk["replicaCount"] if disk["name"].endswith("d02") else 0)
+            for disk in client.call_admin("GetStatus")["disks"]
+        ):
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"the copies have not moved within {MOVE_TIMEOUT_S} s")
+            time.sleep(1)
 
 
 def main() -> None:

@@ -229,7 +229,8 @@ class DensityBenchmark {
 
   // A work queue, of which only the last record remains.
   void measure_purge() {
-    const std::string prefix = "state/{queue}/";
+    // Among the other records, with which its tables are compacted.
+    const std::string prefix = make_record_key(1) + "/queue/";
     for (const bool is_deletion : {false, true}) {
       const size_t count = options_.purged_count + (is_deletion ? 0 : 1);
       for (size_t index = 0; index < count; ++index) {
