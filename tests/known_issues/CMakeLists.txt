@@ -8,7 +8,7 @@ foreach(line ${lines})
   cmake_path(GET script FILENAME name)
   add_script_test(known_issue.${bug_id}.${name} ${script}.py CONFIGURATIONS known-issues)
   set_tests_properties(known_issue.${bug_id}.${name} PROPERTIES PASS_REGULAR_EXPRESSION "(^|\n)BUG\n")
-  if(name MATCHES "^(surge|hard_disks)_")
+  if(name MATCHES "^surge_")
     # These pin their labs to the same CPUs.
     set_tests_properties(known_issue.${bug_id}.${name} PROPERTIES RESOURCE_LOCK pinned_cpus)
   endif()
