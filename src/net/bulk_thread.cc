@@ -24,6 +24,7 @@ Result<std::unique_ptr<BulkThread>> BulkThread::create(PeerTransport& main_trans
 
 void BulkThread::start(PeerHandler& handler) {
   transport_->set_handler(&handler);
+  loop_.stop_load_sampling();
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "bulk");
     // Both apply to this thread alone on Linux.

@@ -183,6 +183,7 @@ struct EventLoop::State {
 
   // The lateness of a timer's input task is the queueing delay of other events.
   void sample_load() {
+    if (!is_sampling_load) return;
     const Time start = read_clock(CLOCK_BOOTTIME);
     const Duration start_cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
     const auto finish_sample = [=, this] {
@@ -246,6 +247,7 @@ struct EventLoop::State {
   std::list<asio::signal_set> signal_sets;
   std::mt19937_64 generator = make_generator();
   LoopLoad load;
+  bool is_sampling_load = true;
 };
 
 EventLoop::EventLoop() : state_(std::make_unique<State>()) {
@@ -293,6 +295,8 @@ bool EventLoop::run_until(const std::function<bool()>& is_done, Duration timeout
   }
   return true;
 }
+
+void EventLoop::stop_load_sampling() { state_->is_sampling_load = false; }
 
 void EventLoop::handle_signal(int signal_number, Task handler) {
   state_->wait_for_signal(state_->signal_sets.emplace_back(state_->io, signal_number), std::move(handler));

@@ -27,6 +27,8 @@ class EventLoop final : public Runtime {
   // Returns the last value of `is_done`, which is false on timeout.
   bool run_until(const std::function<bool()>& is_done, Duration timeout);
 
+  // Saves an idle loop 100 wake-ups a second. Afterwards get_load() is stale, and run_until() may be late.
+  void stop_load_sampling();
   // Runs `handler` on the loop whenever the process receives `signal_number`.
   void handle_signal(int signal_number, Task handler);
   // For the handling of a ready event: runs `task` at the start of a turn.
