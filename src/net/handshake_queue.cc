@@ -1,6 +1,10 @@
 #include "net/handshake_queue.h"
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+#include "common/cpu_affinity.h"
 
 namespace twinstore {
 namespace {
@@ -14,8 +18,37 @@ constexpr int kRankedTimeDivisor = 4;
 constexpr Duration kRankedInterval = 50ms;
 constexpr Duration kLightInterval = 10ms;
 constexpr Duration kCongestionPollInterval = 1ms;
+// A worker's step costs about twice the loop's part of a handshake, so more workers would wait for the loop.
+constexpr size_t kMaxWorkerCount = 2;
+// About kMaxHandshakeTime of work, which keeps a worker busy through a long turn.
+constexpr size_t kMaxWorkCountPerWorker = 48;
 
 }  // namespace
+
+HandshakeQueue::HandshakeQueue(EventLoop& loop, std::function<HandlerLoad()> get_load)
+    : loop_(loop), get_load_(std::move(get_load)), accept_backlog_(loop), worker_cpus_(get_cpu_affinity()) {}
+
+HandshakeQueue::~HandshakeQueue() = default;
+
+size_t HandshakeQueue::get_worker_count() const {
+  return std::clamp<size_t>(worker_cpus_.size() / 2, 1, kMaxWorkerCount);
+}
+
+void HandshakeQueue::run_in_worker(Task work, Task done) {
+  if (!workers_) workers_ = std::make_unique<boost::asio::thread_pool>(get_worker_count());
+  ++unfinished_work_count_;
+  Task finish = lifetime_.bind([this, done = std::move(done)] {
+    --unfinished_work_count_;
+    schedule_tasks();
+    done();
+  });
+  boost::asio::post(*workers_, [this, work = std::move(work), finish = std::move(finish)]() mutable {
+    thread_local bool has_affinity = false;
+    if (!std::exchange(has_affinity, true)) std::ignore = set_cpu_affinity(worker_cpus_);
+    std::exchange(work, nullptr)();
+    loop_.post(std::exchange(finish, nullptr));
+  });
+}
 
 void HandshakeQueue::push_task(Task task) {
   tasks_.push_back(std::move(task));
@@ -57,7 +90,8 @@ void HandshakeQueue::run_tasks(Duration budget) {
 
 bool HandshakeQueue::has_ready_task() const {
   if (!tasks_.empty()) return true;
-  if (accept_backlog_.is_empty()) return false;
+  if (accept_backlog_.is_empty() || unfinished_work_count_ >= kMaxWorkCountPerWorker * get_worker_count())
+    return false;
   if (accept_backlog_.has_light_task())
     return get_load_() != HandlerLoad::kOverloaded || loop_.now() - last_light_time_ >= kLightInterval;
   return get_load_() == HandlerLoad::kNormal || loop_.now() - last_ranked_time_ >= kRankedInterval;

@@ -43,6 +43,12 @@ TlsStream::TlsStream(HandshakeQueue& queue, const TlsContext& tls, Observer& obs
 
 void TlsStream::create_ssl() {
   ssl_.reset(SSL_new(tls_.get_native_handle()), SSL_free);
+  TWINSTORE_CHECK(ssl_ != nullptr);
+  if (tls_.get_role() != TlsRole::kHttpServer) attach_ssl();
+}
+
+void TlsStream::attach_ssl() {
+  is_ssl_attached_ = true;
   static const BIO_METHOD* const kBioMethod = [] {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "twinstore socket");
     BIO_meth_set_read(method, read_bio);
@@ -52,7 +58,7 @@ void TlsStream::create_ssl() {
     return method;
   }();
   BIO* bio = BIO_new(kBioMethod);
-  TWINSTORE_CHECK(ssl_ && bio);
+  TWINSTORE_CHECK(bio != nullptr);
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_.get(), bio, bio);
@@ -218,7 +224,54 @@ void TlsStream::queue_handshake() {
   });
 }
 
+// The key exchange and the signature are most of a server's handshake, and after a failover thousands of
+// clients need one at once. A worker runs them on memory BIOs. Any further step runs on the loop.
+void TlsStream::answer_client_hello() {
+  // OpenSSL reads ahead by more than this, so it leaves no input in the memory BIO.
+  std::array<char, kRecordBytes / 2> hello;
+  const ssize_t byte_count = socket_.receive(hello);
+  if (byte_count < 0 && (errno == EAGAIN || errno == EINTR)) {
+    is_input_queued_ = false;
+    return wait_readable();
+  }
+  if (byte_count <= 0) {
+    read_error_ = byte_count == 0 ? 0 : errno;
+    return loop_.post([self = shared_from_this()] { self->fail_stream(kClosedReason); });
+  }
+  received_bytes_ += byte_count;
+  BIO* input = BIO_new(BIO_s_mem());
+  BIO* output = BIO_new(BIO_s_mem());
+  TWINSTORE_CHECK(input != nullptr && output != nullptr &&
+                  BIO_write(input, hello.data(), byte_count) == byte_count);
+  SSL_set_bio(ssl_.get(), input, output);
+  const auto failure = std::make_shared<std::optional<std::string>>();
+  handshake_queue_.run_in_worker(
+      [ssl = ssl_, failure] {
+        clear_openssl_errors();
+        // No handshake ends before the client's second flight.
+        if (SSL_get_error(ssl.get(), SSL_do_handshake(ssl.get())) != SSL_ERROR_WANT_READ)
+          *failure = "TLS: " + take_openssl_error();
+      },
+      [weak_self = weak_from_this(), output, failure] {
+        const auto self = weak_self.lock();
+        if (!self || !self->observer_) return;
+        char* data = nullptr;
+        const size_t size = BIO_get_mem_data(output, &data);
+        self->ciphertext_.append(data, size);
+        if (*failure) {
+          // The alert tells the other end why.
+          std::ignore = self->socket_.send(self->ciphertext_);
+          return self->fail_stream(**failure);
+        }
+        self->attach_ssl();
+        self->is_input_queued_ = false;
+        self->request_flush();
+        self->wait_readable();
+      });
+}
+
 void TlsStream::continue_handshake() {
+  if (!is_ssl_attached_) return answer_client_hello();
   is_input_queued_ = false;
   read_budget_ = kTurnBytes;
   clear_openssl_errors();

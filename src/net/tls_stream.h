@@ -109,6 +109,7 @@ class TlsStream final : public std::enable_shared_from_this<TlsStream>, private 
   static int write_bio(bio_st* bio, const char* data, int size);
 
   void create_ssl();
+  void attach_ssl();
   void count_key_update();
   void connect_host(const Address& address, const std::string& local_address);
   void handle_connect(Result<TcpSocket> socket);
@@ -118,6 +119,7 @@ class TlsStream final : public std::enable_shared_from_this<TlsStream>, private 
   void wait_readable();
   void queue_handshake();
   void continue_handshake();
+  void answer_client_hello();
   void queue_input();
   void read_input();
   void request_flush();
@@ -158,6 +160,8 @@ class TlsStream final : public std::enable_shared_from_this<TlsStream>, private 
   // The key updates so far are within the allowed rate once this time has passed.
   Time key_update_time_{};
   bool has_excess_key_updates_ = false;
+  // Until then `ssl_` has no BIO, or belongs to a worker.
+  bool is_ssl_attached_ = false;
   bool is_established_ = false;
   // Peers are few and rarely idle, so each of their connections keeps up to 210 KiB.
   bool keeps_buffers_ = false;
