@@ -22,3 +22,9 @@ Each step saves about 4% of that code, or 2% of a transaction.
 ## Decision
 
 `twinstore` links the first four statically. Tests do not, and `twinstore-bench` cannot, because gRPC loads the shared protobuf. OpenSSL stays shared, since its updates matter most.
+
+ThinLTO covers the ten libraries of the commit path, as fat objects. Those took no longer to compile (three files, 22.8 s either way), and every other program links their machine code as before.
+Only the link of `twinstore` is slower: about 15 s and 2 core-minutes, less with its cache. The table's build had ThinLTO in all libraries; this narrower one was not timed.
+With `-fuse-ld=lld-22`, `-ffat-lto-objects` alone silently linked the machine code, so the linker is given `--fat-lto-objects` itself.
+
+Profile-guided optimization was not adopted. It needs a training run in every build, or a stored profile that goes stale. An earlier prototype gained 3 to 7% from it and ThinLTO together.

@@ -31,8 +31,13 @@ A late poll still counts, so a blocked loop still looks slow. With 18 nodes and 
 | Coalesced | 1.64 | 12,200 | 0.15 | 0.20 | 0.25 | 2.24 |
 
 `HybridClock` then lost its two sorts per heartbeat, an eighth of the profile. Beside busy compilers, that build took 2.54 and 2.51 cores, and 1212f66e between them 4.63.
+The bulk thread then stopped sampling its load, which was most of its 0.1 cores (not measured again).
 The cost is still quadratic, with a smaller factor.
 
 **Cost.** From 16 nodes on, a report, a lease's renewal or release, and a map that a node relays wait up to 10 ms. Maps from controllers do not.
-`drill site-failover --scenario power-loss` on 48 nodes and 12 cores at 500 tx/s passed with and without, once each. Counter p99 was 411 against 333 ms when North failed, and 337 ms in both when South did.
-During North's return it was 1,355 against 643 ms, and the longest gap 0.88 against 0.76 s.
+`drill site-failover --scenario power-loss` on 48 nodes and 12 cores at 500 tx/s passed with and without, twice each. The return of 24 nodes starves those cores, so its figures decide nothing.
+
+| | Counter p99 as North fails, ms | As South fails | As North returns | Longest gap, s |
+|---|---|---|---|---|
+| Without | 333; 376 | 337; 387 | 643; 1,755 | 0.76; 1.06 |
+| With | 411; 407 | 337; 350 | 1,355; 1,687 | 0.88; 1.52 |

@@ -66,3 +66,13 @@ Testing `SSL_want_read()` instead of clearing the error queue was written and wi
 
 What remains at 10,000 tx/s, of 419 us in the loops: `send` 70, `recv` 21, epoll 21, OpenSSL 55, and HTTP with authentication, validation and replies 30 for two calls, in which no function exceeds 1.5.
 AES-128-GCM was already preferred. Most of OpenSSL's time is version 3.0's parameter lookup for each record, which no option avoids. The C++ client's profile is as flat; its two timers per call were left.
+
+## Handshakes on workers
+
+After a site's loss, 10,000 clients connected to four nodes, whose loops were then 99% busy. A handshake costs a server about 600 us even with a ticket, spread over all of OpenSSL.
+The answer to the client's hello now runs on a worker, on memory BIOs, so that the worker shares nothing with the loop. At most 48 wait per worker; further connections stay in the backlog, which keeps its ranking.
+
+The loop's time for a connection with one request fell from 654 to 302 us, and from 581 to 305 with a ticket (700 connections, one run each on busy CPUs). The total is no lower, so it helps only where another core is free.
+The drill was not run again. Peers' and clients' handshakes stay on their loops.
+
+`ClientQueuesRequestsBeyondItsConnectionLimit` had relied on 20 handshakes ending before 100 requests did. It now holds the first 20 responses, and also requires that no other request is answered meanwhile.

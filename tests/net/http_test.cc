@@ -353,14 +353,32 @@ TEST_F(HttpTest, ClientQueuesRequestsBeyondItsConnectionLimit) {
                             {.max_connections_per_origin = 20, .max_waiting_requests_per_origin = 80});
   std::map<bool, int> counts;
   for (int index = 0; index < 110; ++index) {
-    client->send(origin, {.target = "/", .body = std::to_string(index)}, 60s,
+    // The held requests keep the others waiting, however long the handshakes take.
+    client->send(origin, {.target = index < 20 ? "/hold" : "/", .body = std::to_string(index)}, 60s,
                  [&, index](Result<HttpResponse> response) {
-                   ++counts[response && response->body == std::to_string(index)];
+                   ++counts[response && response->body == (index < 20 ? "held" : std::to_string(index))];
                  });
   }
+  ASSERT_TRUE(wait_until([&] { return handler.held_responders.size() == 20; }));
+  loop.run_until([] { return false; }, 50ms);
+  EXPECT_EQ(counts[true], 0);
+  for (const HttpResponder& respond : handler.held_responders) respond({.body = "held"});
   ASSERT_TRUE(wait_until([&] { return counts[true] + counts[false] == 110; }));
   EXPECT_EQ(counts[true], 100);
   EXPECT_EQ(server->get_connection_count(), 20);
+}
+
+TEST_F(HttpTest, NewConnectionsStayInTheBacklogWhileTheHandshakeWorkersAreBehind) {
+  std::atomic<bool> is_blocked = true;
+  int finished_count = 0;
+  for (int count = 0; count < 100; ++count)
+    queue.run_in_worker([&] { is_blocked.wait(true); }, [&] { ++finished_count; });
+  bool is_accepted = false;
+  queue.push_accept_task(1, [&] { is_accepted = true; }, [] { return false; });
+  EXPECT_FALSE(loop.run_until([&] { return is_accepted; }, 50ms));
+  is_blocked = false;
+  is_blocked.notify_all();
+  EXPECT_TRUE(wait_until([&] { return is_accepted && finished_count == 100; }));
 }
 
 TEST_F(HttpTest, BusyReplyToALargeBodyKeepsTheConnection) {
