@@ -145,6 +145,40 @@ class MemberSelector {
     return target == disks.end() ? 0 : *target;
   }
 
+  // A disk that has room, but that a volume without room cannot use because of its other copy, or 0. Moving
+  // this volume's copy there from `source` makes room for that volume. Only one volume at a time is served in
+  // this way, so that no move is reversed.
+  [[nodiscard]] DiskId choose_disk_to_make_room(DiskId source, const DiskList& others) const {
+    const SiteId site = get_slot(source).site;
+    const auto& [blocked, held_disks] = context_.volumes_without_room[site];
+    const Placement& placement = context_.placement;
+    // Only a volume of the same keyspace is likely to free enough.
+    if (blocked == 0 || placement.get_keyspace_index(blocked) != placement.get_keyspace_index(volume_.id()) ||
+        !placement.is_independent(source, held_disks) || !context_.space.has_spare_room(site, blocked))
+      return 0;
+    return placement.choose_disk(site, volume_.id(), [&](DiskId disk) {
+      const bool is_useful = !placement.is_independent(disk, held_disks) && can_take_new_copy(disk, others) &&
+                             context_.space.has_room(disk, blocked, kFillingFraction);
+      return is_useful ? 0 : -1;
+    });
+  }
+
+  // The disk to which the copy on `source` should move now, or 0.
+  [[nodiscard]] DiskId choose_move_target(DiskId source) {
+    const bool must_leave = is_draining(source);
+    // A filling disk frees its space late, so it sheds one copy at a time.
+    if (get_slot(source).leaving_count >= (must_leave ? kMaxLeavingCopiesPerDisk : 1)) return 0;
+    DiskList others = get_disks(members_);
+    others.erase(std::ranges::find(others, source));
+    if (must_leave || get_view(source).is_filling) {
+      const DiskId disk = choose_new_disk(get_slot(source).site, others);
+      if (disk != 0 && has_room(disk, must_leave ? kFillingFraction : kRoomFraction)) return disk;
+    } else if (const DiskId disk = context_.may_rebalance ? choose_lighter_disk(source, others) : 0) {
+      return disk;
+    }
+    return must_leave ? 0 : choose_disk_to_make_room(source, others);
+  }
+
   // A disk with no copy of the volume that is independent of `others`, or 0. `node` restricts it unless 0.
   [[nodiscard]] DiskId choose_new_disk(SiteId site, const DiskList& others, NodeId node = 0,
                                        bool may_defer = true) const {
@@ -387,23 +421,13 @@ class MemberSelector {
     return false;
   }
 
-  // Starts to move one copy off a disk that is draining, filling or overloaded.
+  // Starts to move one copy off a disk that is draining, filling or overloaded, or whose room another volume
+  // needs.
   void start_move() {
     if (context_.copy_move_budget == 0) return;
     for (Copy& member : members_) {
-      const DiskSlot& slot = get_slot(member.disk);
-      const bool must_leave = is_draining(member.disk);
-      const bool is_filling = get_view(member.disk).is_filling;
-      if (!must_leave && !is_filling && !context_.may_rebalance) continue;
-      // A filling disk frees its space late, so it sheds one copy at a time.
-      if (slot.leaving_count >= (must_leave ? kMaxLeavingCopiesPerDisk : 1)) continue;
-      DiskList others = get_disks(members_);
-      others.erase(std::ranges::find(others, member.disk));
-      const DiskId target = must_leave || is_filling ? choose_new_disk(slot.site, others)
-                                                     : choose_lighter_disk(member.disk, others);
-      if (target == 0 || !get_view(target).is_stable ||
-          !has_room(target, must_leave ? kFillingFraction : kRoomFraction))
-        continue;
+      const DiskId target = choose_move_target(member.disk);
+      if (target == 0 || !get_view(target).is_stable) continue;
       TWINSTORE_PROBE("controller.move_copy");
       --context_.copy_move_budget;
       member.is_leaving = true;

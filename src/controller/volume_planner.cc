@@ -366,6 +366,23 @@ void reconfigure(PlanContext& context, RowEditor& row, const wire::VolumeReport*
 
 }  // namespace
 
+std::array<VolumeWithoutRoom, 2> find_volumes_without_room(const ClusterMap& map) {
+  std::array<VolumeWithoutRoom, 2> found;
+  for (const auto& [id, volume] : map.get_volumes()) {
+    if (!volume.lacks_room()) continue;
+    std::array<DiskList, 2> disks;
+    for (const wire::Member& member : volume.config().members()) {
+      if (!member.is_log_only()) disks[map.get_disk_site(member.disk())].push_back(member.disk());
+    }
+    for (const SiteId site : {0U, 1U}) {
+      if (found[site].volume == 0 && !disks[site].empty() &&
+          disks[site].size() < map.get_settings().copies_per_site())
+        found[site] = {id, disks[site]};
+    }
+  }
+  return found;
+}
+
 wire::VolumeConfig make_single_member_config(const ClusterMap& map, const wire::DiskInfo& disk, Epoch epoch) {
   wire::VolumeConfig config;
   config.set_epoch(epoch);

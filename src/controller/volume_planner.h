@@ -12,6 +12,16 @@
 
 namespace twinstore {
 
+// A volume that has a copy in a site, and finds no room for another there.
+struct VolumeWithoutRoom {
+  VolumeId volume = 0;
+  // Of its copies in that site.
+  DiskList disks;
+};
+
+// The first in each site; its `volume` is 0 if there is none.
+std::array<VolumeWithoutRoom, 2> find_volumes_without_room(const ClusterMap& map);
+
 // The inputs of one revision, shared by all volumes.
 struct PlanContext {
   const ClusterMap& map;
@@ -40,6 +50,7 @@ struct PlanContext {
   std::vector<VolumeId> dead_logs{};
   // Includes the changes planned so far.
   SpaceLedger space{map, view};
+  std::array<VolumeWithoutRoom, 2> volumes_without_room = find_volumes_without_room(map);
 };
 
 // A configuration for the revision after `map`, whose only member `disk` has to recover.

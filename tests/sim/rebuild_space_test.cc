@@ -248,6 +248,20 @@ TEST_F(RebuildSpaceTest, StaleCopiesAreReplacedAlthoughNoSnapshotFitsBesideThem)
   EXPECT_EQ(disk.get_open_count(), open_count + 1);
 }
 
+// Some volumes of the failed disk have their other copy on the only disk with room.
+TEST_F(RebuildSpaceTest, OtherCopiesMoveToMakeRoomForAVolume) {
+  volume_count_ = 12;
+  start_filled_cluster(2, 83);
+  std::vector<DiskId> disks;
+  for (const wire::Member& member : get_volume().config().members()) {
+    if (get_cluster().get_map().get_disk_site(member.disk()) == kNorth) disks.push_back(member.disk());
+  }
+  get_cluster().get_disk(disks.at(0)).set_capacity(capacity_bytes_ * 5 / 2);
+  get_cluster().get_disk(disks.at(1)).fail();
+  ASSERT_TRUE(wait_until([&] { return get_volume().lacks_room(); }));
+  EXPECT_TRUE(wait_for_full_redundancy());
+}
+
 TEST_F(RebuildSpaceTest, SiteCatchesUpAlthoughNoSnapshotFitsOnAnyOfItsDisks) {
   volume_count_ = 12;
   start_filled_cluster(2, 83);
