@@ -23,3 +23,15 @@ up to the number of volumes. Balance counts copies, not bytes; a disk over 85% f
 
 Looking for a lighter disk for every copy took 66 to 76 ms per pass at full size, which would delay an eviction. The
 search now runs only when a site's heaviest and lightest disks differ by a third.
+
+## Balance per keyspace
+
+Model-written. After 2 nodes per site grew to 4, the first keyspace had moved to the new nodes whole and another not at all, and nodes owned 1 to 13 volumes: moves compared only the disks' totals, in the order of the ids.
+
+Separate rules for keyspaces and totals could undo each other's moves. A move must now lower three sums of squares lexicographically: the keyspace per node, the keyspace per disk, and the disk's total.
+Ownership uses the keyspace per node, the node's total and the disk's. The same growth, on real processes, now ends with 10 or 11 copies of each 21-volume keyspace per node, 7 owned volumes and 19 to 21 MiB.
+
+- Repairs keep the choice by totals. By keyspace and node, a failed disk's copies would all be rebuilt on its own node.
+- Bytes are not weighed. A keyspace's volumes are alike unless a tag is large, and weights that change could reverse moves.
+- The test of a site's heaviest disk is gone. A pass searches once per keyspace and disk; its time at full size was not measured again.
+- A nearly full site could end with its only room beside the other copy of the volume that needs it. Other volumes now move there, for one such volume at a time.

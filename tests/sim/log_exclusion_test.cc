@@ -241,8 +241,14 @@ TEST_F(LogExclusion, X3LastCopyServesReadsWithoutTheLog) {
   ASSERT_TRUE(put_text("before"));
   wait_for_volume_logs();
   exclude_log();
-  drop_selected_messages(
-      [this](const Message& message) { return message.pending_writes_request().log() == log; });
+  const auto count_requests = [this](bool is_to_log) {
+    return count_messages([this, is_to_log](const Message& message) {
+      return message.pending_writes_request().volume() == 1 &&
+             (message.pending_writes_request().log() == log) == is_to_log;
+    });
+  };
+  const auto log_request_count = count_requests(true);
+  const auto other_request_count = count_requests(false);
   const NodeId owner = get_owner();
   const NodeId survivor = get_south_member();
   for (const NodeId node : get_cluster().list_nodes()) {
@@ -253,6 +259,8 @@ TEST_F(LogExclusion, X3LastCopyServesReadsWithoutTheLog) {
   ASSERT_TRUE(fail_owner(1));
   ASSERT_EQ(get_volume().config().members_size(), 1);
   EXPECT_EQ(read_value().text(), "before");
+  EXPECT_EQ(*log_request_count, 0);
+  EXPECT_GT(*other_request_count, 0);
 }
 
 TEST_F(LogExclusion, X4ExclusionCarriesTheOwnersClock) {
