@@ -14,11 +14,12 @@ namespace twinstore::sim {
 namespace {
 
 Topology make_topology(const ClusterOptions& options) {
-  Topology topology{
-      .site_names = {"north", "south"},
-      .copies_per_site = options.copies_per_site,
-      .keyspaces = options.keyspaces,
-      .settings = {.values = {.control = options.control, .scrub_interval = options.scrub_interval}}};
+  Topology topology{.site_names = {"north", "south"},
+                    .copies_per_site = options.copies_per_site,
+                    .keyspaces = options.keyspaces,
+                    .settings = {.values = {.control = options.control,
+                                            .scrub_interval = options.scrub_interval,
+                                            .outcome_retention = options.outcome_retention}}};
   DiskId disk_count = 0;
   for (const SiteId site : {kNorth, kSouth}) {
     for (uint32_t index = 0; index < options.nodes_per_site; ++index) {

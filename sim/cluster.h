@@ -44,6 +44,8 @@ struct ClusterOptions {
   CommitLimits commit_limits;
   // Short, so that scrubs overlap faults.
   Duration scrub_interval = 5s;
+  // In hours that last `timestamp_sample_interval`.
+  Duration outcome_retention = 24h;
   Duration timestamp_sample_interval = kTimestampSampleInterval;
   NetworkOptions network;
   DiskOptions disk;

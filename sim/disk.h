@@ -86,6 +86,9 @@ class Disk {
   void heal();
   // Makes the disk report the size of its log entries and cells, and fail at a sync beyond `capacity_bytes`.
   void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+  // Nodes then reserve their commits' space in that capacity. Without it, a value may be a large part of a
+  // disk.
+  void announce_room() { announces_room_ = true; }
   // The disk must be open.
   [[nodiscard]] DiskUsage measure_usage() const;
 
@@ -124,6 +127,7 @@ class Disk {
   bool is_full_ = false;
   bool has_background_flush_ = true;
   std::optional<uint64_t> capacity_bytes_;
+  bool announces_room_ = false;
   uint32_t used_percent_ = 0;
   std::map<VolumeId, uint32_t> volume_percents_;
   bool has_altered_cell_ = false;

@@ -81,6 +81,19 @@ DiskHealth SimulatedStore::get_health() const {
     health.usage = std::make_shared<const DiskUsage>(std::move(usage));
     health.used_bytes = health.usage->used_bytes;
     health.capacity_bytes = *disk_.capacity_bytes_;
+    uint64_t committed_bytes = health.used_bytes;
+    for (const LogWrite& write : log_writes_) {
+      // Once for the log, and once for the cells.
+      if (const auto* entry = std::get_if<LogEntry>(&write.content))
+        committed_bytes += 2 * entry->payload->size();
+    }
+    const auto compute_room = [&](uint64_t percent) {
+      return std::max(health.capacity_bytes / 100 * percent, committed_bytes) - committed_bytes;
+    };
+    if (disk_.announces_room_) {
+      health.growth_room_bytes = compute_room(98);
+      health.deletion_room_bytes = compute_room(99);
+    }
   } else {
     health.usage = std::make_shared<const DiskUsage>(DiskUsage{health.used_bytes, health.large_volumes});
   }

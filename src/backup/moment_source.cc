@@ -8,8 +8,8 @@
 namespace twinstore {
 namespace {
 
-// A cluster keeps an outcome for a little over a day.
-constexpr Duration kOutcomePeriod = 48h;
+// Timestamps follow wall clocks, so a restore brings the outcomes of this much more than the retention.
+constexpr Duration kOutcomeMargin = 24h;
 
 Result<Timeline> select_timeline(const Repository& repository, std::optional<Timestamp> version) {
   if (version) return find_timeline(repository, *version);
@@ -121,7 +121,8 @@ class RepositoryVerifier {
 
 Result<RestoreSource> open_moment_source(const Repository& repository, std::optional<Timestamp> version,
                                          const v1::ScanRequest& selection,
-                                         const std::filesystem::path& work_directory) {
+                                         const std::filesystem::path& work_directory,
+                                         Duration outcome_retention) {
   const wire::RepositoryCatalog& catalog = repository.get_catalog();
   const Result<Timeline> timeline = select_timeline(repository, version);
   if (!timeline) return tl::unexpected(timeline.error());
@@ -136,8 +137,9 @@ Result<RestoreSource> open_moment_source(const Repository& repository, std::opti
 
   const KeyRange range =
       KeyRange::from_bounds(source.description).intersect({std::string(kFirstRecordKey), "\xff"});
-  const auto is_recent = [last_version = timeline->last_version](Timestamp outcome_version) {
-    return outcome_version + kOutcomePeriod / 1us > last_version;
+  const auto is_recent = [last_version = timeline->last_version,
+                          outcome_retention](Timestamp outcome_version) {
+    return outcome_version + (outcome_retention + kOutcomeMargin) / 1us > last_version;
   };
   const auto is_needed = [=](const v1::Change& change) {
     const std::string& key = change.record().key();

@@ -14,6 +14,7 @@
 #include "cli/path_argument.h"
 #include "cli/repository_arguments.h"
 #include "cli/termination.h"
+#include "common/map_settings.h"
 #include "common/text.h"
 
 namespace twinstore {
@@ -75,14 +76,19 @@ Result<int> run_create(const BackupArguments& arguments, const ClientArguments& 
 }
 
 // The result refers to `repository`, which stays empty for a backup of format 2 or 3.
-Result<RestoreSource> open_source(const BackupArguments& arguments, std::optional<Repository>& repository) {
+Result<RestoreSource> open_source(const BackupArguments& arguments, std::optional<Repository>& repository,
+                                  const std::function<Result<Duration>()>& get_outcome_retention) {
   const BackupDirectory directory(arguments.location);
   if (arguments.key_file.empty() && directory.has_manifest())
     return open_backup_source(directory, arguments.range);
   return arguments.open_existing().and_then([&](Repository opened) {
     if (repository.emplace(std::move(opened)).get_catalog().has_snapshot() && !arguments.version)
       return open_snapshot_source(*repository, arguments.range);
-    return open_moment_source(*repository, arguments.version, arguments.range, arguments.work_directory)
+    return get_outcome_retention()
+        .and_then([&](Duration retention) {
+          return open_moment_source(*repository, arguments.version, arguments.range, arguments.work_directory,
+                                    retention);
+        })
         .map([](RestoreSource source) {
           fmt::print(stderr, "The records are as of {}\n",
                      format_moment(source.description.source_version()));
@@ -182,7 +188,15 @@ Result<int> run_restore(const BackupArguments& arguments, const ClientArguments&
   const auto client = client_arguments.create_client({});
   if (!client) return tl::unexpected(client.error());
   std::optional<Repository> repository;
-  Result<RestoreSource> source = open_source(arguments, repository);
+  Result<RestoreSource> source = open_source(arguments, repository, [&] {
+    v1::GetStatusRequest request;
+    request.set_omit_volumes(true);
+    return (*client)
+        ->call_admin<v1::GetStatusResponse>("GetStatus", request, client_arguments.get_call_options())
+        .map([](const v1::GetStatusResponse& status) {
+          return parse_settings(status.settings()).outcome_retention;
+        });
+  });
   if (source && !arguments.target_keyspace.empty())
     source = rename_keyspace(*source, arguments.target_keyspace);
   Result<int> exit_code = source.and_then([&](const RestoreSource& opened) -> Result<int> {

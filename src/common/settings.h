@@ -19,6 +19,8 @@ struct Settings {
   Timing timing;
   ControlOptions control;
   Duration scrub_interval = std::chrono::days(7);
+  // A transaction's outcome is kept at least this long. The default outlasts a weekend of four days.
+  Duration outcome_retention = std::chrono::days(5);
   bool is_read_log_required = false;
 };
 

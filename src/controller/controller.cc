@@ -280,7 +280,7 @@ void Controller::decide() {
     wire::MapUpdate update = options_.initial_map;
     update.set_is_complete(true);
     update.mutable_settings()->set_creation_micros(runtime_.get_wall_micros());
-    update.mutable_settings()->set_format5_sample_count(kTimestampSampleCount);
+    update.mutable_settings()->set_format5_sample_count(kDaySampleCount);
     add_event(update, "CLUSTER_CREATED", fmt::format("Created a cluster of {} nodes", update.nodes_size()));
     return commit(std::move(update), [](Result<>) {});
   }
@@ -348,7 +348,7 @@ void Controller::add_timestamp_sample_if_due(wire::MapUpdate& update, Time now) 
   const std::optional<Timestamp> lowest = find_lowest_timestamp(now);
   if (!lowest) return;
   if (!update.has_settings()) *update.mutable_settings() = get_map().get_settings();
-  add_timestamp_sample(*update.mutable_settings(), *lowest);
+  add_timestamp_sample(*update.mutable_settings(), *lowest, settings_.get_settings().outcome_retention);
 }
 
 void Controller::raise_timestamp_floor(wire::MapUpdate& update, Time now) const {

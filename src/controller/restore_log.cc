@@ -9,7 +9,7 @@ namespace {
 
 // Of all restores in the map. One by prefix takes about 150 bytes.
 constexpr size_t kMaxHistoryBytes = size_t{128} << 10;
-// Above this size, restores that are over a day old are summarized.
+// Above this size, restores that are older than the retention of outcomes are summarized.
 constexpr size_t kTargetHistoryBytes = size_t{16} << 10;
 
 using RestoreEntries = std::vector<RestoreEntry>;

@@ -8,6 +8,7 @@
 #include "cluster/timestamp_samples.h"
 #include "cluster/update_codec.h"
 #include "node/disk_identity_check.h"
+#include "node/space_guard.h"
 
 namespace twinstore {
 namespace {
@@ -172,6 +173,12 @@ void DiskSet::fill_heartbeat(wire::Heartbeat& heartbeat) const {
       heartbeat.add_unavailable_disks(id);
     } else {
       max_evidence_age = std::max(max_evidence_age, health.evidence_age);
+    }
+    if (health.growth_room_bytes < kAmpleRoomBytesPerNode * map_.get_nodes().size()) {
+      wire::Heartbeat::DiskRoom& room = *heartbeat.add_disk_rooms();
+      room.set_disk(id);
+      room.set_growth_bytes(health.growth_room_bytes);
+      room.set_deletion_bytes(health.deletion_room_bytes);
     }
   }
   heartbeat.set_max_evidence_age_ms(std::min<int64_t>(max_evidence_age / 1ms + 1, UINT32_MAX));

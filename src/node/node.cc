@@ -138,7 +138,7 @@ void Node::get(RequestContext context, v1::GetRequest request, Completion<v1::Ge
 void Node::commit(RequestContext context, v1::CommitRequest request, Completion<v1::CommitResponse> done) {
   schedule_deadline_tick(context);
   if (context.priority == WorkClass::kCounter) done = delays_.track_commit(std::move(done));
-  Result<> space = space_guard_.check_commit(request);
+  Result<> space = space_guard_.reserve_space(request, done);
   commit_transaction(outcomes_, context, std::move(request), std::move(space), std::move(done));
 }
 
@@ -232,6 +232,7 @@ void Node::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
   clock_.observe(heartbeat.timestamp());
   elapsed_clock_.add_peer_clock(heartbeat.elapsed_micros());
   load_.handle_heartbeat(sender, heartbeat);
+  space_guard_.handle_heartbeat(sender, heartbeat);
   if (leases_.handle_heartbeat(sender, heartbeat)) volumes_.advance_new_owners();
   const bool is_echo = heartbeat.echoed_process_id() == leases_.get_process_id();
   const auto round_trip_time = is_echo ? std::optional(leases_.get_round_trip_time(sender)) : std::nullopt;
@@ -313,6 +314,7 @@ void Node::send_heartbeats() {
   heartbeat.set_elapsed_micros(elapsed_clock_.get_micros());
   *heartbeat.mutable_load() = load_.get_own_load();
   disks_.fill_heartbeat(heartbeat);
+  space_guard_.handle_heartbeat(options_.id, heartbeat);
   pacer_.fill_heartbeat(heartbeat);
   scrubber_.fill_heartbeat(heartbeat);
   heartbeat.set_is_link_delayed(link_delay_.detect_delay());

@@ -109,7 +109,7 @@ class Node final : public PeerHandler, private RecordBackend {
   DelayMeter delays_{context_, timing_, load_};
   // Before volumes_, whose replicas use its stores.
   DiskSet disks_;
-  SpaceGuard space_guard_{context_.map};
+  SpaceGuard space_guard_{context_};
   VolumeHost volumes_;
   ReadCoordinator reads_;
   CommitRouter commits_;

@@ -144,7 +144,8 @@ Result<> validate_request(const v1::CommitRequest& request, const ClusterMap& ma
   }
   // The cell of kUndoFenceId expires like any outcome.
   if (request.undo_version() != 0 && request.undo_version() < get_expiry_timestamp(map.get_settings())) {
-    return make_error(ErrorCode::kFailedPrecondition, "undoVersion is {}, which is over a day old",
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "undoVersion is {}, which is older than storage.outcome_retention_h",
                       request.undo_version());
   }
   return validate_distinct_keys(request);

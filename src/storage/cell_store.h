@@ -44,6 +44,8 @@ class CellStore {
   [[nodiscard]] uint64_t get_durable_sequence() const { return durable_sequence_; }
   // The longer of the age of the oldest unapplied write and the wait of the oldest counter read.
   [[nodiscard]] Duration get_queue_delay() const;
+  // Of the batches that are not visible yet.
+  [[nodiscard]] uint64_t get_backlog_bytes() const { return backlog_bytes_; }
   [[nodiscard]] double get_compaction_debt() const { return database_->get_compaction_debt(); }
   // By how much to space log writes, so that they cannot outrun flushes and compactions for good.
   [[nodiscard]] Duration get_backpressure_delay() const;

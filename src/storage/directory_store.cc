@@ -11,6 +11,7 @@
 #include "storage/resident_indexes.h"
 #include "storage/space_reserve.h"
 #include "storage/value_log.h"
+#include "storage/write_reservations.h"
 
 namespace twinstore {
 namespace {
@@ -41,6 +42,7 @@ class DirectoryStore final : public DiskStore {
         maintenance_(executor_, options_.pool, cells_, recovered.database, options_.reclaim_interval,
                      [this] { return get_space(); }),
         transfers_(executor_, options_.pool, options_.bulk_pool, cells_, recovered.database),
+        reservations_(get_budget()),
         quarantined_bytes_(recovered.quarantined_bytes) {
     run_maintenance();
   }
@@ -69,6 +71,9 @@ class DirectoryStore final : public DiskStore {
     health.compaction_debt = cells_.get_compaction_debt();
     health.used_bytes = options_.disk->get_used_bytes();
     health.capacity_bytes = get_capacity_bytes();
+    update_reservations();
+    health.growth_room_bytes = get_budget().get_room(SpaceUse::kGrowth);
+    health.deletion_room_bytes = get_budget().get_room(SpaceUse::kDeletion);
     health.large_volumes = maintenance_.get_large_volumes();
     health.usage = maintenance_.get_usage();
     health.index_cache_bytes = estimate_cache_bytes(maintenance_.get_index_bytes());
@@ -80,7 +85,10 @@ class DirectoryStore final : public DiskStore {
   }
 
   void append(VolumeId volume, std::vector<LogEntry> entries, Task on_synced) override {
-    for (const LogEntry& entry : entries) load_meter_.add_log_bytes(entry.payload->size());
+    for (const LogEntry& entry : entries) {
+      load_meter_.add_log_bytes(entry.payload->size());
+      reservations_.add_entry(volume, entry.payload->size());
+    }
     if (is_running()) value_log_.append(volume, std::move(entries), std::move(on_synced));
   }
   void write_metadata(VolumeId volume, std::string metadata) override {
@@ -103,6 +111,7 @@ class DirectoryStore final : public DiskStore {
   void write(StoreBatch batch, Task on_visible) override {
     if (!is_running()) return;
     if (batch.dropped_generation) transfers_.cancel_ingestions(batch.space.volume, batch.dropped_generation);
+    reservations_.release_entries(batch.space.volume);
     cells_.write(std::move(batch), std::move(on_visible));
   }
   void set_expiry_timestamp(Timestamp timestamp) override {
@@ -146,6 +155,7 @@ class DirectoryStore final : public DiskStore {
   void remove_volume(VolumeId volume) override {
     if (!is_running()) return;
     transfers_.cancel_ingestions(volume, std::nullopt);
+    reservations_.release_entries(volume);
     cells_.remove_volume(volume);
     value_log_.remove_volume(volume);
   }
@@ -153,8 +163,20 @@ class DirectoryStore final : public DiskStore {
  private:
   [[nodiscard]] bool is_running() const { return !options_.session->is_stopped(); }
 
-  [[nodiscard]] uint64_t get_capacity_bytes() const {
-    return cells_.get_database().get_budget().get_capacity_bytes();
+  [[nodiscard]] SpaceBudget& get_budget() const { return cells_.get_database().get_budget(); }
+  [[nodiscard]] uint64_t get_capacity_bytes() const { return get_budget().get_capacity_bytes(); }
+
+  void update_reservations() const {
+    reservations_.update_budget(log_.get_reserved_bytes() + cells_.get_backlog_bytes());
+  }
+
+  // The log gives up old entries before the disk refuses deletions for their space.
+  [[nodiscard]] uint64_t get_max_log_bytes() const {
+    const uint64_t deficit_bytes = get_budget().get_deficit(SpaceUse::kGrowth);
+    if (deficit_bytes == 0) return UINT64_MAX;
+    uint64_t log_bytes = 0;
+    for (const auto& [segment, size] : log_.get_catalog().segment_ends) log_bytes += size;
+    return log_bytes - std::min(log_bytes, deficit_bytes);
   }
 
   [[nodiscard]] DiskSpace get_space() const {
@@ -163,10 +185,11 @@ class DirectoryStore final : public DiskStore {
   }
 
   void run_maintenance() {
+    update_reservations();
     const uint64_t retention_bytes = options_.log_retention_bytes != 0
                                          ? options_.log_retention_bytes
                                          : std::min(get_capacity_bytes() / 10, kMaxDefaultRetentionBytes);
-    log_.run_maintenance(retention_bytes);
+    log_.run_maintenance(std::min(retention_bytes, get_max_log_bytes()));
     value_log_.run_maintenance(
         std::min(retention_bytes, get_space().free_bytes / kFreeBytesPerRetainedValueByte));
     log_.compact_segments(std::min(options_.reclaim_interval, kSegmentCompactionDelay),
@@ -188,6 +211,8 @@ class DirectoryStore final : public DiskStore {
   DiskLoadMeter load_meter_;
   CellMaintenance maintenance_;
   CellTransfers transfers_;
+  // get_health() brings the budget up to date.
+  mutable WriteReservations reservations_;
   const uint64_t quarantined_bytes_;
 };
 

@@ -32,6 +32,10 @@ class DiskLog {
                 std::function<void(std::vector<LogEntry>)> done);
 
   [[nodiscard]] const LogCatalog& get_catalog() const { return catalog_; }
+  // What its files will still grow by: the queued records, and the next segment.
+  [[nodiscard]] uint64_t get_reserved_bytes() const {
+    return backlog_bytes_ + (spare_writer_ || recycled_count_ != 0 ? 0 : get_full_segment_bytes());
+  }
   // Call periodically. Probes the device if the log was idle since the last call, and trims.
   void run_maintenance(uint64_t retention_bytes);
   // Call periodically. Frees the applied entries of the segments that unapplied ones have kept beyond the

@@ -175,6 +175,10 @@ struct DiskHealth {
   double compaction_debt = 0;
   uint64_t used_bytes = 0;
   uint64_t capacity_bytes = 0;
+  // What new puts may write, and what new commits may write in all. The writes that the store has been given
+  // are already subtracted.
+  uint64_t growth_room_bytes = UINT64_MAX;
+  uint64_t deletion_room_bytes = UINT64_MAX;
   // Damaged files that only an operator removes, as of when the disk was opened. Part of `used_bytes`.
   uint64_t quarantined_bytes = 0;
   // The cache that would keep the indexes and filters of this disk in memory, and what all disks share.

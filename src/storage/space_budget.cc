@@ -8,11 +8,12 @@ namespace {
 
 // By SpaceUse: the share of the capacity that it leaves free. The controller calls a disk full at 5%, so
 // these apply only to bursts that outrun its reports, and to a disk that has lost capacity.
-constexpr std::array kFreePerMille = {30, 15, 5};
+constexpr std::array kFreePerMille = {20, 8, 3};
 static_assert(std::ranges::is_sorted(kFreePerMille, std::greater()));
 constexpr int kLowPerMille = 100;
-// A larger disk leaves no more free than one of this size.
-constexpr uint64_t kMaxScaledBytes = uint64_t{1} << 40;
+// A larger disk leaves no more free than one of this size. Releasing its reserve then still permits
+// deletions.
+constexpr uint64_t kMaxScaledBytes = uint64_t{100} << 30;
 
 }  // namespace
 

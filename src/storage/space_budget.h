@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 
 #include "disk/disk.h"
@@ -29,6 +30,10 @@ class SpaceBudget {
   [[nodiscard]] uint64_t get_capacity_bytes() const;
   // The bytes that `use` may take now.
   [[nodiscard]] uint64_t get_room(SpaceUse use) const { return std::max<int64_t>(0, compute_balance(use)); }
+  // The bytes that would have to be freed before `use` has any room.
+  [[nodiscard]] uint64_t get_deficit(SpaceUse use) const {
+    return std::max<int64_t>(0, -compute_balance(use));
+  }
   // Whether the disk is so full that freeing space is worth more than the rewrites that it takes.
   [[nodiscard]] bool is_low() const;
 

@@ -25,6 +25,16 @@ Result<uint64_t> measure_reserve(Disk& disk) {
   return file.map([](const auto& opened) { return opened->get_size(); });
 }
 
+Result<> release_reserve(Disk& disk) {
+  const Result<uint64_t> reserve_bytes = measure_reserve(disk);
+  if (reserve_bytes.value_or(0) == 0) return reserve_bytes.map([](uint64_t) {});
+  spdlog::warn("disk {} is out of space; releasing its reserve of {} bytes", disk.get_directory().string(),
+               *reserve_bytes);
+  TWINSTORE_TRY_IO(disk.remove_file(get_reserve_path(disk)));
+  // A journaling file system reuses the blocks only after the deletion is durable.
+  return disk.sync_directory(disk.get_directory());
+}
+
 }  // namespace
 
 Result<> release_reserve_if_full(Disk& disk) {
@@ -32,12 +42,7 @@ Result<> release_reserve_if_full(Disk& disk) {
   TWINSTORE_TRY_IO(reserve_bytes);
   const Result<uint64_t> free_bytes = disk.measure_free_space();
   TWINSTORE_TRY_IO(free_bytes);
-  if (*free_bytes >= *reserve_bytes) return {};
-  spdlog::warn("disk {} has {} free bytes; releasing its reserve of {} bytes", disk.get_directory().string(),
-               *free_bytes, *reserve_bytes);
-  TWINSTORE_TRY_IO(disk.remove_file(get_reserve_path(disk)));
-  // A journaling file system reuses the blocks only after the deletion is durable.
-  return disk.sync_directory(disk.get_directory());
+  return *free_bytes < *reserve_bytes ? release_reserve(disk) : Result<>();
 }
 
 Result<> grow_reserve(Disk& disk, uint64_t max_step_bytes) {
@@ -69,11 +74,11 @@ SpaceMonitor::SpaceMonitor(AsyncExecutor& executor, const std::shared_ptr<Thread
 void SpaceMonitor::update_space() {
   executor_.execute(
       queue_, WorkClass::kScrub,
-      [&disk = disk_, database = database_] {
+      [&disk = disk_, database = database_]() -> Result<> {
         SpaceBudget& budget = database->get_budget();
-        Result<> result = budget.measure_capacity();
-        if (result) result = grow_reserve(disk, budget.get_room(SpaceUse::kGrowth));
-        return result;
+        TWINSTORE_TRY_IO(budget.measure_capacity());
+        if (budget.get_deficit(SpaceUse::kDeletion) != 0) return release_reserve(disk);
+        return grow_reserve(disk, budget.get_room(SpaceUse::kGrowth));
       },
       [this] { executor_.schedule(kUpdateInterval, [this] { update_space(); }); });
 }

@@ -13,7 +13,8 @@ Result<> release_reserve_if_full(Disk& disk);
 // Extends the reserve by a bounded step, and leaves at least as much space free as it holds. Blocks.
 Result<> grow_reserve(Disk& disk, uint64_t max_step_bytes = UINT64_MAX);
 
-// Keeps an open disk's reserve in proportion to its data, and measures the space that the disk can use.
+// Keeps an open disk's reserve in proportion to its data, releases it when not even deletions fit, and
+// measures the space that the disk can use.
 class SpaceMonitor {
  public:
   SpaceMonitor(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool, Disk& disk,

@@ -189,7 +189,7 @@ TEST_F(OldOutcomeTest, FailureEndsAttemptZero) {
 TEST_F(OldOutcomeTest, NoRequestLooksForThemAfterADayOrWithoutAnOutcomeKey) {
   commit_before_upgrade(cluster_, payment_, {.format = 3});
   EXPECT_EQ(commit(make_request("plain", {"north/a"})), kCommitted);
-  cluster_.advance_hours(kTimestampSampleCount);
+  cluster_.advance_hours(kDaySampleCount);
   EXPECT_EQ(commit(make_run("north/a/fee")), kCommitted);
   EXPECT_EQ(cluster_.read_count, 0);
 }

@@ -94,7 +94,7 @@ class OutcomeModel {
     update_.set_is_complete(true);
     get_settings().set_cluster_id(identity.id);
     get_settings().set_creation_micros(identity.creation_micros);
-    get_settings().set_format5_sample_count(kTimestampSampleCount);
+    get_settings().set_format5_sample_count(kDaySampleCount);
     for (const char* name : kKeyspaces) {
       wire::KeyspaceInfo& keyspace = *get_settings().add_keyspaces();
       keyspace.set_name(name);
@@ -171,7 +171,7 @@ class OutcomeModel {
   }
 
   void advance_hours(int hour_count) {
-    for (int hour = 0; hour < hour_count; ++hour) add_timestamp_sample(get_settings(), ++version_);
+    for (int hour = 0; hour < hour_count; ++hour) add_timestamp_sample(get_settings(), ++version_, 24h);
     publish_map();
   }
 

@@ -37,12 +37,12 @@ def run_scenario() -> bool:
             capacity_bytes = int(measure_files(directory, "**/*") / (0.8 if IS_CONTROL else USED_FRACTION))
             lab.set_disk_faults([f"{directory.parent.name}-{directory.name}"], capacity_bytes=capacity_bytes)
         time.sleep(3)
-        initial_sizes = [measure_files(directory, "cells/*.sst") for directory in directories]
+        initial_sizes = [measure_files(directory, "cells/*/*.sst") for directory in directories]
         deleted_keys = random.sample(keys, RECORD_COUNT * 4 // 9)
         for start in range(0, len(deleted_keys), 500):
             lab.commit_mutations(*[{"key": key, "delete": {}} for key in deleted_keys[start : start + 500]])
         for elapsed_s in range(0, RECLAIM_TIMEOUT_S + 1, 10):
-            sizes = [measure_files(directory, "cells/*.sst") for directory in directories]
+            sizes = [measure_files(directory, "cells/*/*.sst") for directory in directories]
             print(
                 elapsed_s,
                 "s: MiB of tables",
@@ -54,7 +54,7 @@ def run_scenario() -> bool:
                 return False
             time.sleep(10)
         for directory in directories:
-            print("KiB of each table:", [path.stat().st_size >> 10 for path in sorted(directory.glob("cells/*.sst"))])
+            print("KiB of each table:", [path.stat().st_size >> 10 for path in sorted(directory.glob("cells/*/*.sst"))])
         try:
             lab.commit_mutations(make_put("north/new", b"value"), retry_s=3)
         except ApiError as error:

@@ -1,6 +1,8 @@
 # Each script reproduces a fixed bug on a lab cluster. It runs once, or once with each option in SCRIPT_options.
 set(full_directory_blocks_follower_options blocks inodes)
 
+set(mixed_load_fills_disks_options seed-1)
+
 set(lost_object_changes_undo_scope_options chunk selected-segment first-segment)
 
 file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.py)

@@ -263,6 +263,30 @@ TEST_F(SettingsTest, UnsafeOrInvalidChangeIsRefusedWhole) {
   EXPECT_EQ(get_row().values_revision(), revision);
 }
 
+TEST_F(SettingsTest, OutcomeRetentionChangesWhenOutcomesExpireAndNeverMovesTheExpiryBack) {
+  constexpr Duration kHour = 200ms;
+  start_cluster({.outcome_retention = Settings().outcome_retention, .timestamp_sample_interval = kHour});
+  const auto get_expiry = [this] { return get_cluster().get_disk(1).get_expiry_timestamp(); };
+  const Timestamp first = get_scenario().put(kKey, "first").value().version();
+  run_for(120 * kHour);
+  EXPECT_LE(get_expiry(), first);
+
+  ASSERT_TRUE(set_settings({{"storage.outcome_retention_h", "24"}}));
+  run_for(3 * kHour);
+  const Timestamp lowered_expiry = get_expiry();
+  EXPECT_GT(lowered_expiry, first);
+
+  ASSERT_TRUE(set_settings({{"storage.outcome_retention_h", "48"}}));
+  const Timestamp second = get_scenario().put(kKey, "second").value().version();
+  for (int hour = 0; hour < 48; ++hour) {
+    run_for(kHour);
+    ASSERT_GE(get_expiry(), lowered_expiry);
+    ASSERT_LE(get_expiry(), second);
+  }
+  EXPECT_TRUE(wait_until([&] { return get_expiry() > second; }));
+  EXPECT_FALSE(set_settings({{"storage.outcome_retention_h", "23"}}));
+}
+
 // The parameter is the seed.
 class RandomSettingsTest : public SettingsTest, public testing::WithParamInterface<uint64_t> {
  protected:

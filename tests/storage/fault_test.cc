@@ -163,15 +163,21 @@ TEST_F(StoreFaultTest, DiskWithoutFreeSpaceReopensRepeatedly) {
 }
 
 TEST_F(StoreFaultTest, FullDiskFreesSpaceOfRemovedVolumeAndRestoresReserve) {
-  const uint64_t reserve_bytes = std::filesystem::file_size(get_disk_path("reserve"));
+  // A released reserve has no file.
+  const auto get_reserve_bytes = [this] {
+    std::error_code error;
+    const uint64_t bytes = std::filesystem::file_size(get_disk_path("reserve"), error);
+    return error ? 0 : bytes;
+  };
+  const uint64_t reserve_bytes = get_reserve_bytes();
   CellMap cells;
   for (int index = 0; index < 500; ++index) cells[std::to_string(index)] = generate_bytes(index, 4000);
   write_cells(1, cells);
   set_faults({.capacity_bytes = get_store().get_health().used_bytes});
   reopen_disk();
-  EXPECT_LT(std::filesystem::file_size(get_disk_path("reserve")), reserve_bytes);
+  EXPECT_LT(get_reserve_bytes(), reserve_bytes);
   get_store().remove_volume(1);
-  wait_until([&] { return std::filesystem::file_size(get_disk_path("reserve")) > reserve_bytes * 3 / 4; });
+  wait_until([&] { return get_reserve_bytes() > reserve_bytes * 3 / 4; });
   write_cells(2, {{"key", generate_bytes(2, 1'000'000)}});
 }
 

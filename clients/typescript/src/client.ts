@@ -90,7 +90,7 @@ export class Client {
     return (await this.callMethod(RecordService.method.get, { keys }, timeoutMs)).records;
   }
 
-  /** After an unknown outcome, call again with the same request within 24 hours; it applies at most once. */
+  /** After an unknown outcome, call again with the same request within 5 days by default; it applies at most once. */
   async commit(request: MessageInitShape<typeof CommitRequestSchema>, timeoutMs?: number): Promise<CommitResponse> {
     checkMessage(CommitRequestSchema, request, "request");
     const outcomeKey = request.outcomeKey || (request.mutations?.[0]?.key ?? "").replace(/\/.*/s, "/");

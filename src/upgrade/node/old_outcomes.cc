@@ -293,7 +293,7 @@ class OldCellReader : public std::enable_shared_from_this<OldCellReader> {
 }  // namespace
 
 bool may_have_old_outcomes(const ClusterMap& map) {
-  return map.get_settings().format5_sample_count() < kTimestampSampleCount;
+  return map.get_settings().format5_sample_count() < kDaySampleCount;
 }
 
 bool needs_old_outcomes(const ClusterMap& map, const v1::CommitRequest& request) {

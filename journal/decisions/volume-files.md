@@ -1,0 +1,101 @@
+# Files per volume, outcomes by age, and reserved space
+
+Model-written. All figures are from a shared machine with a load of 40 to 110, so counts are more reliable than times.
+
+## Problem
+
+All volumes of a disk shared one RocksDB. At 6 GB a disk, expiring 150 KB of outcomes rewrote up to 1.4 GB, and dropping a volume read all of it. A snapshot of one volume kept the overwritten records of all.
+A damaged table made the disk copy every other volume. Nothing counted accepted writes against the free space. S7, S8, S28, S34, S35, S38, U6 and U7 had each got a partial fix in the compaction limiter or the reclaimer.
+
+## Column families or databases
+
+`bench/cell_layouts` (commit 27eb630c, since removed) opens 12 disks of 28 volumes. It then writes 4 million cells of 328 bytes twice to one disk with a buffer of 21 MiB, the second time under a snapshot of one volume. One run each, in memory, with syncs counted and skipped.
+
+| | One database | Column families | Databases |
+|---|---|---|---|
+| Memory after creation, MiB | 2 | 21 | 49 |
+| Descriptors without tables | 78 | 78 | 2,022 |
+| Threads | 4 | 4 | 4 |
+| Reopening: CPU, s; syncs | 0.02; 60 | 0.16; 60 | 0.50; 1,680 |
+| Creation: CPU, s; syncs | 0.02; 120 | 1.59; 1,092 | 0.51; 3,360 |
+| Flush size, MB | 11 | 1.2 | 1.2 |
+| Write amplification | 5.3 | 3.5 | 3.5 |
+| Syncs per MB written | 0.5 | 3.4 | 3.4 |
+| CPU per cell, us | 10.1 | 8.2 | 8.2 |
+| Tables under the snapshot, MB | 643 to 1,255 | 631 to 1,200 | 634 to 751 |
+| A damaged `MANIFEST` takes (by reasoning) | The disk | The disk | One volume |
+| A volume's files can be sent as they are (by reasoning) | No | By export and import | Yes |
+
+**Databases.** A RocksDB snapshot covers all families, so families would not have ended S28. The wrong guess was that small flushes would raise the write amplification: each tree is smaller too.
+The price is six descriptors and about 150 KB a volume, and a slower open. A generation gets its database only with its first flushed record, so commit logs and scratch volumes usually have none.
+
+## Sorted runs instead of memtables
+
+Every copy paid for a skip-list insert per cell, although three of four copies are never read. Batches were already sorted off the event loop. They now stay in memory as sorted runs, eight of equal depth are merged, and a flush writes a table and ingests it.
+That also lets one flush split outcomes from records, and it makes the unflushed bytes known.
+
+`twinstore-density-bench --volumes 28 --volume-mb 20 --overwritten-fraction 1.5 --write-buffer-mib-per-volume 3`, both builds side by side:
+
+| One run each | Before | After |
+|---|---|---|
+| CPU per written cell, us | 4.3 | 2.7 |
+| Device bytes per written byte | 2.3 | 1.6 |
+| Stored bytes per live byte | 1.69 | 1.12 |
+| Bytes read to drop a volume, in % of it | 2,088 | 0.8 |
+| Restart: seconds; reads until serving | 0.023; 158 | 0.058; 1,058 |
+
+| Not built | Reason |
+|---|---|
+| `VectorRep` memtables for copies that are not read | The sort uses RocksDB's comparator, and the first read after a failover would need a flush. |
+| A memtable of our own | Its iterators must live in an `Arena`, which the public headers lack. |
+| Headers as rows | A commit log's header has up to 48 MiB, and level 0 kept several (U6). It is now one replaced file. |
+
+A snapshot retains its runs after their flush. Once all runs exceed two buffers, a new snapshot flushes first.
+
+## Compactions
+
+RocksDB's picker knows neither the disk's other databases nor its free space, and the old limiter refused a compaction by the size of its input (S38). One picker per disk now calls `CompactFiles`, and the output takes its space append by append.
+A refused append returns `ShutdownInProgress`, the one error after which RocksDB deletes the output and stays usable; a test confirms that. An estimate can therefore be wrong without failing the disk.
+Outputs are cut at the table boundaries of the next level, because a table of deletions is tiny, spans everything, and cannot be split by size. `CompactFiles` has no trivial move, so an ascending load is rewritten once per level.
+
+## Outcomes
+
+| Option | Verdict |
+|---|---|
+| A column family with FIFO deletion | A false positive of the filter in memory would search every file's filter on the disk. |
+| A time prefix in the records' database | The files would count in the level sizes, and `DeleteFilesInRange` ignores snapshots. |
+| One file per hour | The store has no clock that survives jumps, and a flush covers minutes. |
+| **One table per flush, outside RocksDB** | Chosen. Merging the cheapest 48 of 96 files bounds their number at any rate, and rewrites an outcome once while the retention spans under 2,300 flushes. |
+
+A scan over outcomes opens every file for each page. The lookup of one id does not, because the filters also hold the id. A rebuilt copy gets its outcomes in key order, so their files expire only with the newest, and it holds up to twice the usual bytes for one retention.
+
+The default retention is 120 hours: Thursday evening to Tuesday morning is 112. The map now stores the expiry timestamp. Derived from the samples, it would have fallen when the retention was raised, and an undo would have trusted a fence that was already dropped.
+
+## Reserving space
+
+| Option | Verdict |
+|---|---|
+| Each owner reserves at the lock | The members' and the commit log's disks are on other nodes, and staged values are written before the lock. |
+| A round trip to each disk | It would be on the path of every commit. |
+| **Each node may use 1/N of a disk's announced room** | Chosen. It needs no message of its own, and does nothing while every disk has 256 MiB per node. |
+
+The cost is that a nearly full disk refuses a value of more than 1/N of its room: 16 MB on 48 nodes need 0.8 GB beyond the floor.
+A commit that goes to a partner (at most 64 KiB) is charged to its own node's commit log, not to the partner's.
+A reservation ends 0.3 s after its commit. If a volume logs the commit later than that, only the floors cover it. Scratch cells of scans and replayed entries are not admitted, and rely on the floors too.
+
+## Migration
+
+| Option | Verdict |
+|---|---|
+| Convert at the open | Hours without service. |
+| Keep the old store and write to both | About 1,500 lines would have stayed. |
+| Clone the old database per volume with hard links | The current code would keep range tombstones, blobs and the long keys for good. |
+| **The old database as a read-only base** | Chosen. The current code knows one interface of four methods. |
+
+Format 2 needed room for a second copy of all large values, because volumes share its blob files. Each blob file is in key order, so the migration now punches a hole behind itself.
+
+## What the tests found
+
+- A compaction of RocksDB 7.8 ignores a snapshot at sequence number 0, which is what the first ingestion leaves. A scan then lost records. The first ingestion now runs under a snapshot, and so takes number 1.
+- One inverted bit in a compressed table's footer turns its version from 5 to 1, and decompression then fails an assertion. S39's test had used an uncompressed table, so its fix was incomplete. The version is now checked, which also ends the footer case of S36.
+- A write to another generation could overtake the first flush of the previous one before that had reached the catalog. The crash model found it.
