@@ -1,6 +1,6 @@
 # S28: a finished scan delays the return of space by 60 s
 
-Model-written. Found by a model that tested the core. Fixed for large values of other volumes.
+Model-written. Found by a model that tested the core. Fixed for other volumes.
 
 **Symptom.** After a paged batch scan has ended, 100 MB that are deleted in another keyspace return after about 60 s instead of 3 s, in 3 of 3 runs.
 
@@ -11,4 +11,4 @@ Model-written. Found by a model that tested the core. Fixed for large values of 
 **Remains.** The scanned volumes' large values, and all records under 8 KiB on their disks, still wait. A shorter lease would abort a long scan whose last reply is lost,
 and a RocksDB snapshot cannot be limited to a key range.
 
-**Expected failure.** `transactions/finished_scan_delays_compaction`.
+**Second fix.** With [files per volume](../decisions/volume-files.md), a snapshot retains only records of the scanned volume. The script for small records passed, and `SnapshotRetainsNoRecordOfAnotherVolume` replaced it.

@@ -1,6 +1,6 @@
 # S35: a burst of uploads fails very small disks, which then never reopen
 
-Model-written. Found by a model that tested the core. Not fixed.
+Model-written. Found by a model that tested the core. Fixed.
 
 **Symptom.** Sixteen clients put values of 8 MB into an empty cluster with disks of 400 MiB. After 20 to 27 acknowledged uploads, three or all four disks failed with `ENOSPC`,
 and failed again at each reopening, in 3 of 3 runs. Reads and deletions were unavailable until the disks were enlarged. The sampled records were then readable.
@@ -15,4 +15,4 @@ From reading, the entries that were already admitted need more space than that.
 
 **Not tried.** A fix needs admission that counts the bytes in flight against each disk's free space. That changes the commit path, and an overestimate would refuse commits on disks with ample space.
 
-**Expected failure.** `storage/uploads_fail_full_disks`.
+**Fix.** Admission now counts the bytes in flight: [reserved space](../decisions/volume-files.md#reserving-space). The script filled the disks to 91% without a failure, and `regression/mixed_load_fills_disks` and `SpaceReservationTest` replaced it.

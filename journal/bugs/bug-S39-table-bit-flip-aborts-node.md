@@ -16,3 +16,5 @@ rewritten a field of it. That bit announces a hash index, whose size then fails 
 
 **Test.** `TableTailDamageTest` inverts each bit of a table's last 256 bytes, with a small and a large properties block. It aborted without the fix.
 The lab script of this bug found 3 aborts in 3 starts before the fix; afterwards none, and the disk was repaired.
+
+**Second fix.** That table was uncompressed. In a compressed one, an inverted bit of the footer's version failed an assertion in the decompression. The verifier now checks the version.

@@ -18,3 +18,5 @@ Model-written. Found by a model that tested the space and overload fixes. Shorte
 
 **Attempt, not kept.** Disks reported each volume's unapplied log bytes, and from 92% the controller stopped those copies. The reproduction's refusals fell from 33 to none.
 But a stopped copy is deleted with its log, so writes that were acknowledged for two sites were left in one until it was fetched again. That buys availability with durability.
+
+**With [reserved space](../decisions/volume-files.md#reserving-space).** The script still shows it: 17 refusals in 60 s, without a failed disk.

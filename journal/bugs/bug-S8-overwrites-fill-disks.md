@@ -1,6 +1,6 @@
 # S8: rapid overwrites fill disks whose live data is 59%
 
-Model-written. Found by a model that tested the space and overload fixes. Reduced, and still open.
+Model-written. Found by a model that tested the space and overload fixes. Fixed.
 
 **How it shows.** Random overwrites at 5 MB/s take disks of 200 MiB over 95% on a loaded machine. Commits are refused, and a disk may fail with `ENOSPC`. No value was wrong. Large disks were not tested.
 
@@ -11,7 +11,7 @@ With the lab and three busy loops on two CPUs, disks peaked at 91% in one run wi
 
 **Rejected.** Lower limits on pending compaction bytes: a write that waits for a compaction without room never ends, and holds back deletions.
 
-**Tests.** `JobsKeepTheWritersPriorityIfTheDiskMayLackRoom` fails without the fix. The known issue is `storage/overwrites_fill_disks`.
+**Tests.** `JobsKeepTheWritersPriorityIfTheDiskMayLackRoom` fails without the fix.
 
 **Cost.** On such a disk, compactions compete with the event loop for a shared core; not measured.
 
@@ -25,3 +25,6 @@ Before this fix the script passed both of two runs, at 75% and 78%, so it cannot
 
 **A rare `ENOSPC`.** An earlier version ended the pause after any loss of free space, and was dropped because `FullDiskFreesDeletedRecords` failed with `ENOSPC` in 3 of 384 runs.
 That failure had another cause; see `bug-S29-deletions-fail-a-full-disk.md`.
+
+**Fix.** With [files per volume](../decisions/volume-files.md), a disk's tables held 1.1 instead of 1.6 to 1.7 times the live bytes in a benchmark of overwrites, and [reserved space](../decisions/volume-files.md#reserving-space) refuses puts before `ENOSPC`.
+The script peaked at 74% in one run, but it had also passed before at times. `regression/mixed_load_fills_disks` replaced it. Overwrites that outrun compactions are still refused.

@@ -36,11 +36,11 @@ That also lets one flush split outcomes from records, and it makes the unflushed
 
 `twinstore-density-bench --volumes 28 --volume-mb 20 --overwritten-fraction 1.5 --write-buffer-mib-per-volume 3`, both builds side by side:
 
-| One run each | Before | After |
+| | Before | After |
 |---|---|---|
-| CPU per written cell, us | 4.3 | 2.7 |
-| Device bytes per written byte | 2.3 | 1.6 |
-| Stored bytes per live byte | 1.69 | 1.12 |
+| CPU per written cell, us; three runs | 4.3, 3.8, 4.9 | 2.7, 2.8, 2.9 |
+| Device bytes per written byte | 2.3, 1.9, 2.5 | 1.6, 1.5, 1.6 |
+| Stored bytes per live byte | 1.69, 1.70, 1.56 | 1.12, 1.06, 1.07 |
 | Bytes read to drop a volume, in % of it | 2,088 | 0.8 |
 | Restart: seconds; reads until serving | 0.023; 158 | 0.058; 1,058 |
 
@@ -66,6 +66,8 @@ Outputs are cut at the table boundaries of the next level, because a table of de
 | A time prefix in the records' database | The files would count in the level sizes, and `DeleteFilesInRange` ignores snapshots. |
 | One file per hour | The store has no clock that survives jumps, and a flush covers minutes. |
 | **One table per flush, outside RocksDB** | Chosen. Merging the cheapest 48 of 96 files bounds their number at any rate, and rewrites an outcome once while the retention spans under 2,300 flushes. |
+
+The benchmark's phase `outcomes` shows 0.004 MB written per volume-hour by expiry, with a volume of 200 MB. It excludes the merges, and the old code wrote nothing at that size either.
 
 A scan over outcomes opens every file for each page. The lookup of one id does not, because the filters also hold the id. A rebuilt copy gets its outcomes in key order, so their files expire only with the newest, and it holds up to twice the usual bytes for one retention.
 
