@@ -73,6 +73,8 @@ event loop's delay, the three exemptions and the stalled uploads' special case a
 | Commits refused at 8 windows instead of 2 | One hot node in a storm: from 37% to 74%. Refused commits came back with their bodies, which lowered the window and refused more. Before hedges were stopped, 2 was better. |
 | Another node's overload counts as evidence | One slow node at 2x: 45 timeouts became 2. Its own requests finished too slowly to count as usual service. |
 | At least 8 requests before an overload, instead of 16 | Link with 16 nodes: from 72% to 96%. With 6, slow disks in both sites caused refusals. |
+| The queue's bound follows the usual rate, not the falling window | The same storm: from 62% to 77%. |
+| The usual rate rises within 1 s, and the evidence must last one latency | Slow disks 3 s after a start had been taken for an overload, which then refused 1,336 transactions. The first change alone ends that. |
 | A backlog beside running batch work must be 600 ms old | Without it, batch work that filled the link got 9 counters refused before it had yielded. |
 
 ## The unloaded latency

@@ -10,13 +10,14 @@ namespace twinstore {
 namespace {
 
 // A backlog that holds as many requests as the limit and as this count is an overload once it has not shrunk
-// during this much usual service, or sooner if another node is overloaded.
+// during this much usual service and one latency, or sooner if another node is overloaded.
 constexpr Duration kOverloadDuration = 5 * kLoadSampleInterval / 2;
 constexpr double kMinOverloadCount = 8;
 // Background work that is about to yield may be the cause, until a request has waited this long.
 constexpr Duration kMaxBackgroundWait = 2 * kTargetLatency;
 // Service is usual from this fraction of its average rate.
 constexpr double kUsualRateFraction = 0.75;
+constexpr Duration kRecentRateTimeConstant = kFastTimeConstant / 2;
 constexpr Duration kUsualRateTimeConstant = 2 * kSlowTimeConstant;
 constexpr size_t kMaxWaitingCount = 8192;
 // A request starts with at least its timeout divided by this left.
@@ -32,7 +33,7 @@ bool CounterWindow::is_overloaded() const {
   if (is_refusing()) return true;
   if (static_cast<double>(entries_.size()) < std::max(limit_.get_limit(), kMinOverloadCount)) return false;
   if (cluster_.is_overloaded) return get_longest_wait() >= kLoadSampleInterval;
-  return backlog_duration_ >= kOverloadDuration &&
+  return backlog_duration_ >= std::max(kOverloadDuration, limit_.get_mean_latency()) &&
          (!cluster_.has_background_work || get_longest_wait() > kMaxBackgroundWait);
 }
 
@@ -51,8 +52,13 @@ size_t CounterWindow::count_competing_requests(std::string_view office) const {
 bool CounterWindow::check_overload(std::string_view office, double window_count, double expected_count) {
   const auto count = static_cast<double>(active_count_ + entries_.size());
   if (count == 0 || !is_overloaded()) return false;
+  // Refusals use the CPU too, and lower the limit. The queue's bound must not follow, or more would be
+  // refused.
+  const double usual_count =
+      std::max(limit_.get_limit(), usual_per_second_ * divide_durations(limit_.get_target(), 1s));
   // The expected requests are taken to come from the same offices as the present ones.
-  const double max_count = (1 + window_count) * limit_.get_limit() * count / (count + expected_count);
+  const double max_count =
+      (limit_.get_limit() + window_count * usual_count) * count / (count + expected_count);
   if (count < max_count || static_cast<double>(count_competing_requests(office)) < max_count) return false;
   refusal_time_ = runtime_.now();
   return true;
@@ -131,15 +137,19 @@ void CounterWindow::finish_request(std::string_view office, const Grant& grant, 
 
 void CounterWindow::sample_backlog(Duration elapsed) {
   const double rate = std::exchange(finished_count_, 0) * divide_durations(1s, elapsed);
-  if (entries_.size() < backlog_count_ || entries_.empty()) {
+  // Requests finish in bursts, above all when they are slow.
+  update_average(recent_per_second_, rate, elapsed, kRecentRateTimeConstant);
+  if (entries_.empty() || entries_.size() < backlog_count_ ||
+      recent_per_second_ <= kUsualRateFraction * usual_per_second_) {
     backlog_count_ = entries_.size();
     backlog_duration_ = {};
-  } else if (rate > kUsualRateFraction * usual_per_second_) {
+  } else if (rate > 0) {
     backlog_duration_ += std::min(elapsed, 2 * kLoadSampleInterval);
-  } else if (backlog_duration_ == 0ns) {
-    backlog_count_ = entries_.size();
   }
-  update_average(usual_per_second_, rate, elapsed, kUsualRateTimeConstant);
+  // It rises faster than it falls, so that it soon follows a growing load and outlasts a pause.
+  update_average(usual_per_second_, recent_per_second_, elapsed,
+                 recent_per_second_ > usual_per_second_ && entries_.empty() ? kSlowTimeConstant
+                                                                            : kUsualRateTimeConstant);
 }
 
 void CounterWindow::adjust(Duration elapsed, const ClusterState& cluster) {

@@ -81,6 +81,7 @@ class CounterWindow {
 
   // Since the last adjustment.
   int finished_count_ = 0;
+  double recent_per_second_ = 0;
   double usual_per_second_ = 0;
   // The queue has not been shorter than `backlog_count_` during this much time of usual service.
   size_t backlog_count_ = 0;

@@ -45,6 +45,7 @@ class LatencyLimit {
   // Like get_limit(), but lower during a probe.
   [[nodiscard]] double get_current_limit() const;
   [[nodiscard]] Duration get_unloaded_latency() const;
+  [[nodiscard]] Duration get_mean_latency() const { return std::chrono::ceil<Duration>(1s * mean_seconds_); }
 
  private:
   // A backlog hides the unloaded latency. A probe allows half of the concurrency that its estimate explains.
