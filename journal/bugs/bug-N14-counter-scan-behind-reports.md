@@ -18,8 +18,8 @@ Model-written. Found by a model that tested traffic across the link.
 The coordinator lowered its reads to batch priority, which also selected the reports' lane. A read now carries the caller's priority, which selects the lane, and the owner lowers only its disk priority.
 In the reproduction, 20 of 20 scans and all reports succeed. These replies now share a lane with counters' large replies, and can wait behind them.
 
-**Not changed.** Such a scan still reads the disks at batch priority, because the reads of many volumes would fill the disks' queues for counters.
+**Disk priority.** Such a scan read the disks at batch priority, because the reads of many volumes would fill the disks' queues for counters. Up to 8 on each disk now keep counter priority.
+A busy reply to a counter's scan also stops batch work and reports for 1 s.
 
 **Test.** `LargeMessageTest.LargeReadsOfCountersDoNotWaitBehindABatchReply` and `MultiVolumeScanLaneTest.CounterScanDoesNotWaitBehindAReportScanReply`.
-
-**Expected failure.** `ScanKnownIssueTest.CounterScanOfSeveralVolumesIsExpectedToWaitBehindBatchReads`.
+`SlowOwnerScanTest.CounterScanOfSeveralVolumesPassesBatchReadsWithAFewOnEachDisk`.

@@ -12,6 +12,10 @@ constexpr int kSlicePartCount = 16;
 // Coordinators limit their scans, so only repeated requests can queue this many. New scans are then refused.
 constexpr size_t kMaxQueuedRoundCount = 256;
 
+// Of counters' scans of several volumes, on one disk: about one scan of a large keyspace. More would delay
+// the counters' other reads, and so have batch priority.
+constexpr int kMaxCounterReadCount = 8;
+
 // A cursor's call ids are unique across its volumes.
 InFlightMessages::Id make_reply_id(NodeId sender, uint64_t call_id) {
   return {.receiver = sender, .kind = wire::PeerMessage::kOwnerScanReply, .call_id = call_id};
@@ -117,13 +121,24 @@ void OwnerScanServer::start_read(const RoundPointer& round, const wire::ScanRead
   owner->confirm_records ? owner->confirm_records(open_if_current) : open_if_current(true);
 }
 
+std::shared_ptr<bool> OwnerScanServer::take_counter_read_token(const Round& round,
+                                                               const OwnerContext& owner) {
+  if (round.caller_priority != WorkClass::kCounter || !round.request.is_background()) return nullptr;
+  std::shared_ptr<bool>& token = counter_read_tokens_[owner.mirror.get_config().owner()];
+  if (!token) token = std::make_shared<bool>();
+  return token.use_count() <= kMaxCounterReadCount ? token : nullptr;
+}
+
 void OwnerScanServer::read_records(const RoundPointer& round, const wire::ScanRead& read, OwnerContext& owner,
                                    uint64_t instance) {
   RecordSnapshot* records = owner.snapshots.find_records(round->request.snapshot_id(), instance);
   if (records == nullptr) return finish_read(*round, read, wire::ScanReadReply::STATUS_MISSING);
   if (records->is_reading(round->sender, read)) return finish_part(*round);
-  records->read(round->sender, read,
-                [this, round, &read, &owner, instance,
+  std::shared_ptr<bool> counter_token = take_counter_read_token(*round, owner);
+  wire::ScanRead disk_read = read;
+  if (counter_token) disk_read.set_priority(static_cast<uint32_t>(WorkClass::kCounter));
+  records->read(round->sender, disk_read,
+                [this, round, &read, &owner, instance, counter_token = std::move(counter_token),
                  token = owner.snapshots.make_read_token()](wire::ScanReadReply reply) {
                   // The lease shows that no successor gave out a timestamp before every volume had closed the
                   // snapshot.

@@ -39,6 +39,8 @@ class OwnerScanServer {
   void start_read(const RoundPointer& round, const wire::ScanRead& read);
   void read_records(const RoundPointer& round, const wire::ScanRead& read, OwnerContext& owner,
                     uint64_t instance);
+  // Null unless a read of `round` may have counter priority again on the disk of `owner`.
+  std::shared_ptr<bool> take_counter_read_token(const Round& round, const OwnerContext& owner);
   void finish_read(Round& round, const wire::ScanRead& read, wire::ScanReadReply::Status status,
                    wire::ScanReadReply reply = {});
   void finish_part(Round& round);
@@ -49,6 +51,8 @@ class OwnerScanServer {
   const OwnerFinder find_owner_;
   // A slice is scheduled while it is not empty.
   std::deque<RoundPointer> background_rounds_;
+  // Each read of a counter's scan of several volumes holds a copy while it has counter priority on that disk.
+  std::map<DiskId, std::shared_ptr<bool>> counter_read_tokens_;
   Lifetime lifetime_;
 };
 

@@ -193,6 +193,28 @@ TEST_F(SlowOwnerScanTest, ScansBeyondTheReadBacklogAreRefusedAtOnce) {
       [&](auto done) { client.scan(request, {.timeout = 20s}, std::move(done)); }));
 }
 
+TEST_F(SlowOwnerScanTest, CounterScanOfSeveralVolumesPassesBatchReadsWithAFewOnEachDisk) {
+  constexpr Duration kBatchReadDelay = 500ms;
+  start_cluster({.keyspaces = {{"north", kNorth, 12}, {"south", kSouth, 48}},
+                 .scrub_interval = 24h,
+                 .disk = {.background_read_delay = kBatchReadDelay, .cache_miss_probability = 1}});
+  Client& client = get_cluster().add_client(kNorth);
+  const auto measure_latency = [&](const std::string& prefix) {
+    EXPECT_TRUE(put_text("text", prefix + "x"));
+    run_for(5s);
+    v1::ScanRequest request;
+    request.set_prefix(prefix);
+    request.set_limit(10);
+    const Time start_time = get_cluster().get_world().now();
+    const auto scan = [&](auto done) { client.scan(request, {.timeout = 10s}, std::move(done)); };
+    EXPECT_EQ(get_scenario().wait_for_call<v1::ScanResponse>(scan).value().records_size(), 1);
+    return get_cluster().get_world().now() - start_time;
+  };
+  // The store draws each delay from half of its mean upwards.
+  EXPECT_LT(measure_latency("north/"), kBatchReadDelay / 2);
+  EXPECT_GE(measure_latency("south/"), kBatchReadDelay / 2);
+}
+
 // Batch scans wait 10 to 30 s for the disk, and counters' scans do not.
 class OwnerSnapshotEvictionTest : public ScenarioTest {
  protected:

@@ -69,27 +69,5 @@ TEST_F(ScanKnownIssueTest, OwnerFailureDuringAScrubWithoutAQuorumIsExpectedToSto
   GTEST_SKIP() << "expected failure: three intact copies refuse a page after kVerdictTimeout";
 }
 
-// N14
-TEST_F(ScanKnownIssueTest, CounterScanOfSeveralVolumesIsExpectedToWaitBehindBatchReads) {
-  constexpr Duration kBatchReadDelay = 500ms;
-  start_cluster({.keyspaces = {{"north", kNorth, 1}, {"south", kSouth, 2}},
-                 .scrub_interval = 24h,
-                 .disk = {.background_read_delay = kBatchReadDelay, .cache_miss_probability = 1}});
-  Client& client = get_cluster().add_client(kNorth);
-  const auto measure_latency = [&](const std::string& prefix) {
-    EXPECT_TRUE(put_text("text", prefix + "x"));
-    run_for(5s);
-    request_.set_prefix(prefix);
-    request_.set_limit(10);
-    const Time start_time = get_time();
-    EXPECT_EQ(read_page(client, WorkClass::kCounter).value().records_size(), 1);
-    return get_time() - start_time;
-  };
-  // The store draws each delay from half of its mean upwards.
-  ASSERT_LT(measure_latency("north/"), kBatchReadDelay / 2);
-  ASSERT_GE(measure_latency("south/"), kBatchReadDelay / 2) << "the bug is fixed: require a lower latency";
-  GTEST_SKIP() << "expected failure: a counter's scan of two volumes waits in the disks' batch queues";
-}
-
 }  // namespace
 }  // namespace twinstore::sim
