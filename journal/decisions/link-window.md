@@ -35,6 +35,11 @@ With equal decreases, 24 senders differed by up to 39%. A step toward the mean i
 
 The 59 ms is the failback. The window has not run on separate machines or at 10 Gb/s.
 
+## Failback
+
+Clients kept their routes for 2 s after a failback, so their calls went through a former owner and across the link. A Get's reply now says when the node is not the owner, and the C++ client then fetches the routes.
+In the simulator's lookup-heavy return, p99 went from 286 to 201 ms, but the two builds also differed in the commit path.
+
 ## Batch work
 
 Repairs used to yield while batch work was shed, and their threads have a low priority, so batch work could starve them. Now a node's batch work and reports may cost no more than a repairing node receives.

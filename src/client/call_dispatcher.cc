@@ -244,6 +244,9 @@ void CallDispatcher::handle_response(const CallPointer& call, Attempt attempt,
     endpoints_.record_reply(endpoint);
     endpoint.is_slow = find_header(response->headers, kSlowNodeHeader).has_value();
     if (endpoint.is_slow) refresh_routes(kMaxRoutesAgeAfterFailure, &endpoint);
+    // After a failback, every call to a former owner costs two more nodes' time and crosses the link.
+    if (&endpoint == call->preferred && find_header(response->headers, kNotOwnerHeader))
+      refresh_routes(kMaxRoutesAgeAfterFailure, nullptr);
   } else if (response.error().code != ErrorCode::kDeadlineExceeded &&
              response.error().code != ErrorCode::kResourceExhausted &&
              endpoint.last_reply_time <= attempt.start_time) {

@@ -21,6 +21,8 @@ inline constexpr std::string_view kRestoreServicePath = "/twinstore.v1.RestoreSe
 inline constexpr std::string_view kHealthPath = "/healthz";
 // A slow node adds this header to its responses, so that the client sends later calls to another node.
 inline constexpr std::string_view kSlowNodeHeader = "twinstore-slow-node";
+// In the response to a Get whose first key another node owns.
+inline constexpr std::string_view kNotOwnerHeader = "twinstore-not-owner";
 
 // Such as "resource_exhausted".
 std::string_view get_error_code_name(ErrorCode code);

@@ -75,9 +75,9 @@ HttpResponse make_method_refusal(const HttpRequest& head, const char* allowed_me
                            {{"allow", allowed_method}});
 }
 
-HttpResponder add_slow_node_header(HttpResponder respond) {
-  return [respond = std::move(respond)](HttpResponse response) {
-    response.headers.emplace_back(kSlowNodeHeader, "true");
+HttpResponder add_header(HttpResponder respond, std::string_view name) {
+  return [respond = std::move(respond), name](HttpResponse response) {
+    response.headers.emplace_back(name, "true");
     respond(std::move(response));
   };
 }
@@ -192,7 +192,7 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_request(
 
   BodyHandler handle_body = [this, handler = route->second.handler, call = *call](std::string body,
                                                                                   HttpResponder respond) {
-    call->respond = backend_.is_slow() ? add_slow_node_header(std::move(respond)) : std::move(respond);
+    call->respond = backend_.is_slow() ? add_header(std::move(respond), kSlowNodeHeader) : std::move(respond);
     start_call(handler, call, std::move(body));
   };
   handle_body.priority = (*call)->context.priority;
@@ -385,6 +385,8 @@ Result<> ApiService::handle_get(RpcCall& call, RpcCall::Message& message) {
   auto& request = static_cast<v1::GetRequest&>(message);
   if (auto valid = validate_request(request, backend_.get_map()); !valid) return valid;
   if (auto allowed = check_scope(*call.credential, request); !allowed) return allowed;
+  if (!request.keys().empty() && !backend_.owns_key(request.keys(0)))
+    call.respond = add_header(std::move(call.respond), kNotOwnerHeader);
   mark_if_blocked(call, [&] { return list_volumes(backend_.get_map(), request); });
   call.start_work(request.keys_size(), lifetime_.bind([this, &call, &request] {
     backend_.get(call.context, std::move(request), make_logged_completion<v1::GetResponse>(call));

@@ -59,6 +59,9 @@ class Node final : public PeerHandler, private RecordBackend {
  private:
   [[nodiscard]] bool is_suspended() const override;
   [[nodiscard]] bool is_slow() const override;
+  [[nodiscard]] bool owns_key(std::string_view key) const override {
+    return get_map().find_owner_node(get_map().find_key_volume(key)) == options_.id;
+  }
   std::optional<std::string> find_service_obstacle() override { return readiness_.find_obstacle(); }
   [[nodiscard]] bool is_map_recent() override;
   void confirm_map(RequestContext context, Completion<> done) override;

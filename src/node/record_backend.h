@@ -28,6 +28,7 @@ class RecordBackend {
   [[nodiscard]] virtual bool is_suspended() const { return false; }
   // A slow node serves every call, and asks clients and load balancers to use another node.
   [[nodiscard]] virtual bool is_slow() const { return false; }
+  [[nodiscard]] virtual bool owns_key(std::string_view /*key*/) const { return true; }
   // Why counters should use another node, if this one cannot serve most volumes.
   virtual std::optional<std::string> find_service_obstacle() { return std::nullopt; }
 

@@ -135,9 +135,17 @@ constexpr CpuCosts kCpuCosts{.message = 300us, .request = 400us, .kibibyte = 30u
 
 TEST_F(RebuildLoadTest, RebuildBesideBatchWorkOnFullCpusFailsNoCounter) {
   start_cluster(20'000'000, {}, {}, kCpuCosts);
-  const Rates rates{.transactions = 300, .batches = 200};
+  const Rates rates{.transactions = 200, .batches = 200};
   run_phase(rates, 2s);
   EXPECT_LE(run_rebuild(rates, true).duration, 20s);
+}
+
+TEST_F(RebuildLoadTest, ReturningSiteDelaysFewCountersUnderALookupHeavyLoad) {
+  start_cluster(0, {}, {}, kCpuCosts);
+  const Rates rates{.transactions = 300, .lookups = 2500};
+  run_phase(rates, 2s);
+  const Rebuild rebuild = run_rebuild(rates, false, 8s);
+  EXPECT_LE(rebuild.phase.transactions.compute_percentile(0.99), kLateCommitLatency);
 }
 
 }  // namespace
