@@ -1,1 +1,1 @@
-add_twinstore_library(replication twinstore_cluster SUBDIRECTORIES pacing)
+add_twinstore_library(replication twinstore_cluster twinstore_storage SUBDIRECTORIES pacing)
