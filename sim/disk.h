@@ -12,6 +12,8 @@ struct DiskOptions {
   Duration sync_latency = 500us;
   Duration read_latency = 100us;
   // The disk serves one read of a cell at a time, and each takes this long beyond `read_latency`.
+  // It is a fault that heal() ends, since no timeout covers the final checks' gets of hundreds of uncached
+  // keys.
   Duration read_service_time{};
   // How long a read below counter priority waits in the queue first.
   Duration background_read_delay{};
@@ -116,7 +118,7 @@ class Disk {
   World& world_;
   Machine& machine_;
   const DiskId id_;
-  const DiskOptions options_;
+  DiskOptions options_;
   DiskObserver& observer_;
   DiskImage image_;
   SimulatedStore* store_ = nullptr;

@@ -239,7 +239,7 @@ class DensityBenchmark {
       }
       store_.wait_until_idle();
     }
-    print_result("purge: ms for a search of a live prefix", measure_search_milliseconds("state/{c"));
+    print_result("purge: ms for a search of a live prefix", measure_search_milliseconds(make_record_key(2)));
     const ProcessUsage usage = measure_work(
         [&] { print_result("purge: ms for the first search", measure_search_milliseconds(prefix)); });
     print_result("purge: ms for a later search", measure_search_milliseconds(prefix));

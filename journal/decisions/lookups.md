@@ -84,7 +84,7 @@ The evidence is weak: a gain in four of five pairs with long compactions, and no
 ## Deleted records
 
 A scan that skips 4,000 more deletions than it returns rows records its range. The compactor flushes if needed, and moves that range's deletions down level by level.
-At 7.4 GB the first search took 55 ms and later ones 0.27 ms, for 14 MB of writes. On a cluster, the reproduction's first searches took 29 ms and later ones 1.0 ms, against 1.3 for a live prefix.
+At 7.4 GB the first search took 55 ms and later ones 0.27 ms, for 14 MB of writes. With the queue among the other records of a 2.2 GB volume, they took 159 and 0.23 ms, for 481 MB. On a cluster, the reproduction's first searches took 29 ms and later ones 1.0 ms, against 1.3 for a live prefix.
 
 - Triggering by writes would spare the first search. But a busy queue would then rewrite a table of each level every few seconds, even if nobody searched it.
 - Remembering empty ranges would work under snapshots too, but must see every write between a scan's snapshot and its end. A mistake there hides records.
