@@ -340,12 +340,12 @@ class OutcomeModel {
         return std::pair(make_error(ErrorCode::kUnavailable, "volume"), false);
       for (const RecordOperation& mutation : decode_operations(part.mutations())) {
         if (const Result<> allowed = check_restore_allows_write(map_.get_settings().restores(),
-                                                                part.transaction_id(), mutation.key);
+                                                                plan.transaction_id(), mutation.key);
             !allowed)
           return std::pair(tl::unexpected(allowed.error()), false);
       }
       for (const std::string& suffix : part.outcome_suffixes()) {
-        const auto outcome = get_cell(part.volume(), part.transaction_id() + suffix).outcome;
+        const auto outcome = get_cell(part.volume(), plan.transaction_id() + suffix).outcome;
         if (outcome && !is_copy_cell(suffix) && !allows_request(*outcome, part))
           return std::pair(outcome->response(), true);
       }
