@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kObservationInterval = 500ms;
 constexpr size_t kMaxImageCount = 4;
 constexpr Duration kQuietPeriod = 700ms;
-constexpr Duration kMinDeadLogDuration = 1500ms;
+constexpr Duration kMinDeadLogDuration = 2s;
 
 }  // namespace
 
@@ -286,7 +286,7 @@ void FaultInjector::stop_commit_log() {
   // The members of one log are most of a small cluster, so it usually loses its messages instead.
   if (random_.draw_chance(0.7)) {
     const auto is_of_log = [log_id](const wire::PeerMessage& message) {
-      return message.append().volume() == log_id;
+      return message.append_ack().volume() == log_id;
     };
     fault = cluster_.get_network().add_fault({.sources = cluster_.list_peers(),
                                               .targets = cluster_.list_peers(),
@@ -298,12 +298,17 @@ void FaultInjector::stop_commit_log() {
   world_.trace("FAULT commit log {} stops with disks {}", log_id, disks);
   // A node that keeps running still has the log in memory.
   const bool is_restarted = !fault && random_.draw_chance(0.5);
-  for (const DiskId disk : disks) {
-    cluster_.get_disk(disk).fail();
-    if (!is_restarted) continue;
-    cluster_.crash(cluster_.get_disk(disk).get_machine().get_id());
-    cluster_.start(cluster_.get_disk(disk).get_machine().get_id());
-  }
+  // While only its acknowledgements are lost, the log collects records whose votes stay in doubt.
+  world_.schedule(fault ? random_.draw_duration(0ns, kMinDeadLogDuration / 5) : 0ns,
+                  lifetime_.bind([this, disks, is_restarted] {
+                    if (is_suspended_) return;
+                    for (const DiskId disk : disks) {
+                      cluster_.get_disk(disk).fail();
+                      if (!is_restarted) continue;
+                      cluster_.crash(cluster_.get_disk(disk).get_machine().get_id());
+                      cluster_.start(cluster_.get_disk(disk).get_machine().get_id());
+                    }
+                  }));
   const Duration duration =
       random_.draw_duration(kMinDeadLogDuration, kMinDeadLogDuration + options_.max_duration);
   world_.schedule(duration, lifetime_.bind([this, log_id, disks, fault] {
@@ -312,7 +317,7 @@ void FaultInjector::stop_commit_log() {
     for (const DiskId disk : disks) cluster_.get_disk(disk).heal();
   }));
   for (int64_t count = random_.draw_integer(1, 4); count > 0; --count) {
-    world_.schedule(random_.draw_duration(kMinDeadLogDuration * 2 / 3, duration + kQuietPeriod),
+    world_.schedule(random_.draw_duration(kMinDeadLogDuration * 4 / 5, duration + kQuietPeriod),
                     lifetime_.bind([this] { depose_owner(); }));
   }
 }

@@ -63,4 +63,12 @@ The first change alone only moved the wait to the target's flush. A later run sh
 ## Checks
 
 Each rule's planted removal is caught by a scripted test. The one for reads before a takeover was missed at first, because the log's owner was the reading node itself.
-The random faults stop a commit log and then depose owners. Of 4,050 seeds over four versions of the code, one failed, on a busy reply to a large read that has nothing to do with commit logs.
+The random faults stop a commit log and then depose owners. While that fault dropped the log's appends, it left too few votes in doubt: 100 s of seeds did not catch X1's removal. It now drops the acknowledgements, and the 77th seed does.
+
+Of 5,250 seeds over six versions of the code, none gave a wrong answer, and four failed on progress, with every commit log serving:
+
+| Seeds | Failure |
+|---|---|
+| 4506390, 4512529 | The final read of hundreds of keys got busy replies from a slow simulated disk. |
+| 4512265 | Status kept reporting `QUORUM_PINNED`. |
+| 4512227 | A backup that read a few outcomes per request lost its snapshot and did not end. The cause was not found. |
