@@ -164,9 +164,10 @@ void EtcdClusterTest::start_controllers(const std::vector<ControllerIndex>& inde
   for (const ControllerIndex index : indexes) {
     ControllerProcess& controller = controllers_[index];
     controller.http = make_client(get_tls_files(controller.config.directory));
+    controller.host = make_local_etcd_host(controller.config, nullptr);
     controller.supervisor =
         std::make_unique<EtcdSupervisor>(controller.config, MemberDirectory::open(controller.config).value(),
-                                         runtime_, *controller.transport, *controller.http);
+                                         *controller.host, runtime_, *controller.transport, *controller.http);
   }
 }
 

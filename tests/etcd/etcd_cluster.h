@@ -121,6 +121,7 @@ class EtcdClusterTest : public testing::Test {
     ProcessConfig config;
     std::unique_ptr<Transport> transport;
     std::unique_ptr<HttpClient> http;
+    std::unique_ptr<EtcdHost> host;
     std::unique_ptr<EtcdSupervisor> supervisor;
     // For the link emulator's thread.
     std::atomic<pid_t> etcd_pid = 0;

@@ -59,38 +59,5 @@ TEST_F(MembershipTest, ChangesCompleteWithoutAnOperatorAfterABlackoutAtEachAnnou
   }
 }
 
-// The statuses of the killed controllers still say that they vote.
-TEST_F(MembershipTest, RemovalRightAfterTwoFailuresWaitsForThem) {
-  ASSERT_NO_FATAL_FAILURE(move_leadership(kNorth1));
-  kill_controllers({kNorth2, kSouth1});
-  set_pinned({kNorth1, kSouth2, kWitness}, true);
-  EXPECT_FALSE(wait_until([&] { return get_state(kNorth1).voter_record_index() > 0; }, 2s));
-  commit_next(kNorth1);
-  start_controllers({kNorth2, kSouth1});
-  set_pinned(kAll, true);
-  ASSERT_TRUE(wait_for_voters(kPinned));
-}
-
-// By the earlier voters, South's members and the witness are a quorum, and one of them has been rolled back.
-TEST_F(MembershipTest, FormerVotersDoNotResumeOnTheirOldData) {
-  save_image(kSouth1);
-  kill_controllers({kSouth2, kWitness});
-  commit_next(kNorth1);
-  set_pinned(kPinned, true);
-  ASSERT_TRUE(wait_for_voters(kPinned));
-  kill_controllers({kSouth1});
-  commit_next(kNorth1);
-
-  kill_controllers(kAll);
-  restore_image(kSouth1);
-  start_controllers({kNorth2, kSouth1, kSouth2, kWitness});
-  expect_stopped({kSouth1, kSouth2, kWitness, kNorth2}, "1 reachable members hold data and a quorum is 2");
-  start_controllers({kNorth1});
-  expect_stopped({kNorth1, kNorth2, kSouth1, kSouth2, kWitness}, "confirm-restart");
-  ASSERT_EQ(confirm_action(kNorth1, wire::ControlRequest::ACTION_CONFIRM_RESTART), "");
-  ASSERT_TRUE(wait_for_voters(kAll));
-  commit_next(kWitness);
-}
-
 }  // namespace
 }  // namespace twinstore

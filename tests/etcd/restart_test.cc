@@ -78,48 +78,6 @@ TEST_F(RestartTest, KilledOrHungMemberKeepsItsIdentity) {
   }
 }
 
-TEST_F(RestartTest, InterruptedRestartsOfTwoMembersNeedNoConfirmation) {
-  for (const ControllerIndex index : {kNorth1, kNorth2}) {
-    kill_controllers({index});
-    ASSERT_NO_FATAL_FAILURE(start_and_wait_for_process(index));
-    kill_controllers({index});
-  }
-  kill_controllers(kAll);
-  start_controllers(kAll);
-  expect_map_survives(kAll);
-}
-
-TEST_F(RestartTest, OutdatedStatusOfARestartedMemberCausesNoReplacement) {
-  ASSERT_NO_FATAL_FAILURE(move_leadership(kWitness));
-  const uint64_t member_id = get_member_id(kNorth1);
-  kill_controllers({kNorth1});
-  start_controllers({kNorth1});
-  wire::PeerMessage outdated;
-  bool has_lost_quorum = false;
-  ASSERT_TRUE(wait_until([&] {
-    has_lost_quorum |= is_quorum_lost();
-    // If the quorum stalls, the member resumes without a request.
-    if (get_supervisor(kNorth1).get_member_pid() != 0 && std::exchange(has_lost_quorum, false)) {
-      kill_controllers({kNorth1});
-      start_controllers({kNorth1});
-    }
-    *outdated.mutable_supervisor_status() = get_supervisor(kNorth1).make_status();
-    return outdated.supervisor_status().is_join_requested();
-  }));
-  ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
-  const pid_t pid = get_supervisor(kNorth1).get_member_pid();
-  silent_controller = kNorth1;
-  EXPECT_FALSE(wait_until(
-      [&] {
-        get_supervisor(kWitness).handle_message(kFirstControllerId + kNorth1, outdated);
-        return get_supervisor(kNorth1).get_member_pid() != pid;
-      },
-      3s));
-  silent_controller.reset();
-  ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
-  EXPECT_EQ(get_member_id(kNorth1), member_id);
-}
-
 TEST_F(RestartTest, MemberRolledBackToAnEarlierTermStartsInTheCurrentTerm) {
   const uint64_t member_id = get_member_id(kWitness);
   bool has_joined = false;
@@ -285,50 +243,6 @@ TEST_F(RestartTest, MemberIsRestartedAndReplacedDuringALinkCut) {
   }
 }
 
-TEST_F(RestartTest, MemberResumesWithASiteDownIfItsControllerDidNotRestart) {
-  kill_controllers({kNorth1, kNorth2});
-  commit_next(kWitness, kSouthSite);
-  const pid_t pid = get_supervisor(kWitness).get_member_pid();
-  ASSERT_EQ(kill(pid, SIGKILL), 0);
-  ASSERT_TRUE(wait_until([&] { return get_supervisor(kWitness).get_member_pid() != pid; }));
-  ASSERT_NO_FATAL_FAILURE(expect_map_survives({kSouth1, kSouth2, kWitness}));
-  start_controllers({kNorth1, kNorth2});
-  expect_map_survives(kAll);
-}
-
-// South's members last saw North recorded as down, and missed what North and the witness committed next.
-TEST_F(RestartTest, RolledBackWitnessDoesNotResumeWithTheFormerWinner) {
-  commit_next(kWitness, kSouthSite);
-  for (const ControllerIndex index : kAll) {
-    ASSERT_TRUE(wait_until([&] { return get_supervisor(index).make_status().state().has_winner_site(); }));
-  }
-  save_image(kWitness);
-  kill_controllers({kSouth1, kSouth2});
-  commit_next(kWitness);
-  kill_controllers(kAll);
-  restore_image(kWitness);
-  start_controllers({kSouth1, kSouth2, kWitness});
-  expect_stopped({kSouth1, kSouth2, kWitness}, "confirm-restart");
-  start_controllers({kNorth1});
-  expect_map_survives({kNorth1, kSouth1, kSouth2, kWitness});
-}
-
-TEST_F(RestartTest, RolledBackMemberDoesNotResumeWithAWitnessThatMissedItsCommits) {
-  ASSERT_NO_FATAL_FAILURE(move_leadership(kNorth1));
-  save_image(kSouth1);
-  kill_controllers({kSouth2});
-  const pid_t witness_pid = get_supervisor(kWitness).get_member_pid();
-  ASSERT_EQ(kill(witness_pid, SIGSTOP), 0);
-  commit_next(kNorth1);
-  kill_controllers({kNorth1, kNorth2, kSouth1});
-  ASSERT_EQ(kill(witness_pid, SIGCONT), 0);
-  restore_image(kSouth1);
-  start_controllers({kSouth1, kSouth2});
-  expect_stopped({kSouth1, kSouth2}, "confirm-restart");
-  start_controllers({kNorth1});
-  expect_map_survives({kNorth1, kSouth1, kSouth2, kWitness});
-}
-
 TEST_F(RestartTest, MemberRolledBackUnderItsRunningControllerIsNotTrusted) {
   save_image(kWitness);
   kill_controllers({kNorth1, kNorth2});
@@ -411,19 +325,6 @@ TEST_F(RestartTest, ResumedMembersDoNotReuseATermThatOnlyAStoppedMemberRemembers
   ASSERT_TRUE(wait_until([&] { return get_supervisor(kWitness).get_member_pid() != 0; }));
   EXPECT_GT(read_etcd_wal(get_etcd_path(kWitness)).term, used_term);
   expect_map_survives({kNorth1, kNorth2, kSouth1, kWitness});
-}
-
-TEST_F(RestartTest, RestartedMajorityResumesAfterConfirmation) {
-  kill_controllers(kAll);
-  start_controllers({kNorth1, kNorth2, kSouth1});
-  expect_stopped({kNorth1, kNorth2, kSouth1}, "confirm-restart");
-  Request request;
-  request.set_action(Request::ACTION_CONFIRM_RESTART);
-  request.set_evidence_code("00000000");
-  EXPECT_THAT(get_supervisor(kNorth1).handle_control_request(request).refusal(), HasSubstr("does not match"));
-  EXPECT_THAT(confirm_action(kNorth1, Request::ACTION_RECOVER), HasSubstr("confirm-restart"));
-  ASSERT_EQ(confirm_action(kNorth1, Request::ACTION_CONFIRM_RESTART), "");
-  expect_map_survives({kNorth1, kNorth2, kSouth1});
 }
 
 TEST_F(RestartTest, RolledBackWitnessDoesNotForkTheMapDuringALinkCut) {

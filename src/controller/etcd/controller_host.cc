@@ -34,9 +34,9 @@ Result<std::unique_ptr<ControllerHost>> ControllerHost::start(const std::filesys
   auto proxy = EtcdPeerProxy::start();
   if (!proxy) return tl::unexpected(proxy.error());
   host->proxy = std::move(*proxy);
-  host->supervisor =
-      std::make_unique<EtcdSupervisor>(host->config, std::move(*directory), loop,
-                                       host->process->get_transport(), *host->http, host->proxy.get());
+  host->etcd_host = make_local_etcd_host(host->config, host->proxy.get());
+  host->supervisor = std::make_unique<EtcdSupervisor>(host->config, std::move(*directory), *host->etcd_host,
+                                                      loop, host->process->get_transport(), *host->http);
   host->process->set_reload_handler(
       std::bind_front(&EtcdSupervisor::reload_credentials, host->supervisor.get()));
 

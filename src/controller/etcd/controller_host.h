@@ -22,6 +22,7 @@ struct ControllerHost {
   std::unique_ptr<ProcessHost> process;
   std::unique_ptr<HttpClient> http;
   std::unique_ptr<EtcdPeerProxy> proxy;
+  std::unique_ptr<EtcdHost> etcd_host;
   std::unique_ptr<EtcdSupervisor> supervisor;
   std::unique_ptr<ControlServer> control_server;
 };

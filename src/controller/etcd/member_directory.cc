@@ -78,8 +78,10 @@ Result<> MemberDirectory::store_state(const wire::SupervisorState& state) {
 }
 
 void MemberDirectory::store_state_in_background(const wire::SupervisorState& state) {
-  if (background_write_.valid() && background_write_.wait_for(0s) != std::future_status::ready) return;
-  state_ = state;
+  has_unwritten_state_ |= std::exchange(state_, state).map_revision() != state.map_revision();
+  const bool is_writing =
+      background_write_.valid() && background_write_.wait_for(0s) != std::future_status::ready;
+  if (is_writing || !std::exchange(has_unwritten_state_, false)) return;
   background_write_ = std::async(std::launch::async, [path = path_, state] {
     if (const Result<> result = write_state(path, state); !result) spdlog::error(result.error().message);
   });

@@ -38,7 +38,8 @@ class MemberDirectory {
 
   // Changes get_state() only once `state` is durable.
   Result<> store_state(const wire::SupervisorState& state);
-  // Does not block. Changes get_state() at once, unless the previous write is still running.
+  // For a state with another map revision. Does not block, and changes get_state() at once. If the previous
+  // write is still running, a later call writes the state.
   void store_state_in_background(const wire::SupervisorState& state);
 
   // Remembers the directory that holds the member's log now, until retire_data().
@@ -66,6 +67,7 @@ class MemberDirectory {
   std::shared_ptr<DIR> pinned_log_directory_;
   wire::SupervisorState state_;
   std::future<void> background_write_;
+  bool has_unwritten_state_ = false;
 };
 
 }  // namespace twinstore

@@ -42,19 +42,19 @@ struct Census {
       merge_voter_record(status.state(), record);
     }
     configurations = list_configurations(record);
-    // A log from before the record may know a smaller quorum, in which it could win without the latest log.
-    std::ranges::copy_if(sources, std::back_inserter(holders), [&](const Status* status) {
-      return is_voter(status->controller()) &&
-             (is_verified(status) || status->log_commit_index() >= record.voter_record_index());
-    });
+    for (const Status* status : sources) {
+      if (!is_voter(status->controller())) continue;
+      const bool is_current =
+          is_verified(status) || status->log_commit_index() >= record.voter_record_index();
+      (is_current ? holders : outdated).push_back(status);
+    }
     // A member that was removed or is damaged cannot run, however late its log, so it counts as absent if the
     // others suffice.
-    const auto is_unable_to_run = [](const Status* status) {
-      return status->needs_replacement() && status->phase() == wire::MEMBER_PHASE_STOPPED;
-    };
     Statuses runnable = holders;
-    std::erase_if(runnable, is_unable_to_run);
-    if (can_detect_rollback(runnable)) holders = std::move(runnable);
+    std::erase_if(runnable, [](const Status* status) {
+      return status->needs_replacement() && status->phase() == wire::MEMBER_PHASE_STOPPED;
+    });
+    if (is_quorum(runnable) && can_detect_rollback(runnable)) holders = std::move(runnable);
   }
 
   [[nodiscard]] bool is_voter(PeerId controller) const { return configurations.back().contains(controller); }
@@ -66,10 +66,10 @@ struct Census {
     });
   }
 
-  // Any past quorum has two of `members`, so one rolled-back member loses nothing.
+  // Any past quorum has two of `members` and `outdated`, so one rolled-back member loses nothing.
   [[nodiscard]] bool can_detect_rollback(const Statuses& members) const {
     return std::ranges::all_of(configurations, [&](const VoterSet& voters) {
-      return count_members(members, voters) >=
+      return count_members(members, voters) + count_members(outdated, voters) >=
              std::min(voters.size(), voters.size() + 2 - get_quorum_size(voters.size()));
     });
   }
@@ -79,6 +79,9 @@ struct Census {
   // The members that hold data, and the voters among them that may run on it.
   Statuses sources;
   Statuses holders;
+  // The other voters among them. Their logs are from before the record, so they may know a smaller quorum, in
+  // which they could win without the latest log. They still show that they took part in no later quorum.
+  Statuses outdated;
   // The members that belong to a quorum now.
   Statuses live;
   // Members that a quorum has started. They may vote, and their logs are unknown.

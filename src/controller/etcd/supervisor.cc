@@ -7,8 +7,6 @@
 #include <csignal>
 
 #include "common/check.h"
-#include "controller/etcd/etcd_credentials.h"
-#include "controller/etcd/etcd_preflight.h"
 #include "controller/etcd/voter_record.h"
 
 namespace twinstore {
@@ -68,10 +66,10 @@ PeerId select_substitute(const StartEvidence& evidence) {
 }  // namespace
 
 EtcdSupervisor::EtcdSupervisor(const ProcessConfig& config, std::unique_ptr<MemberDirectory> directory,
-                               Runtime& runtime, Transport& transport, HttpClient& http, EtcdPeerProxy* proxy)
+                               EtcdHost& host, Runtime& runtime, Transport& transport, HttpClient& http)
     : config_(config),
       id_(get_controller_spec(config).id),
-      proxy_(proxy),
+      host_(host),
       roster_(make_controller_roster(config.topology)),
       directory_(std::move(directory)),
       runtime_(runtime),
@@ -83,16 +81,16 @@ EtcdSupervisor::EtcdSupervisor(const ProcessConfig& config, std::unique_ptr<Memb
       space_(runtime, client_),
       sync_monitor_(runtime, client_),
       attempt_id_(runtime.generate_random()),
-      wal_(read_etcd_wal(directory_->get_etcd_path())),
+      wal_(host_.read_wal(directory_->get_etcd_path())),
       decided_at_(runtime.now()) {
   reload_credentials();
-  if (proxy_ != nullptr) proxy_->set_targets(roster_.controllers);
+  host_.set_peers(roster_.controllers);
   runtime_.post(lifetime_.bind([this] { run_tick(); }));
 }
 
 void EtcdSupervisor::set_controllers(const wire::ClusterSettings& settings) {
   roster_ = make_controller_roster(config_.topology, settings);
-  if (proxy_ != nullptr) proxy_->set_targets(roster_.controllers);
+  host_.set_peers(roster_.controllers);
 }
 
 std::set<PeerId> EtcdSupervisor::list_voters() const { return list_possible_voters(directory_->get_state()); }
@@ -100,7 +98,7 @@ std::set<PeerId> EtcdSupervisor::list_voters() const { return list_possible_vote
 PeerId EtcdSupervisor::find_changing_voter() const { return get_changing_voter(directory_->get_state()); }
 
 void EtcdSupervisor::reload_credentials() {
-  const Result<> installed = install_etcd_credentials(config_);
+  const Result<> installed = host_.install_credentials();
   has_credentials_ |= installed.has_value();
   if (!installed) spdlog::error("etcd's certificates were not updated: {}", installed.error().message);
 }
@@ -215,7 +213,7 @@ void EtcdSupervisor::run_tick() {
   }
 
   send_status(evidence);
-  rotate_etcd_log(get_etcd_log_path(config_));
+  host_.rotate_log();
   runtime_.schedule(kTickInterval, lifetime_.bind([this] { run_tick(); }));
 }
 
@@ -237,9 +235,8 @@ void EtcdSupervisor::send_status(const StartEvidence& evidence) {
 
 void EtcdSupervisor::handle_member_exit(int exit_code) {
   // etcd exits by itself if its data is damaged, if it has been removed, or if its machine fails it.
-  needs_replacement_ |= exit_code < kFirstSignalExitCode &&
-                        check_free_space(config_, 2 * kLogSegmentBytes).has_value() &&
-                        check_etcd_environment(config_).has_value();
+  needs_replacement_ |= exit_code < kFirstSignalExitCode && host_.has_free_bytes(2 * kLogSegmentBytes) &&
+                        host_.check_environment().has_value();
   stop_member(fmt::format("it exited with code {}; see {}", exit_code, get_etcd_log_path(config_).string()));
 }
 
@@ -288,9 +285,9 @@ void EtcdSupervisor::consider_start(const StartEvidence& evidence) {
                 "a forced recovery was interrupted; run `twinstore controller recover` again"};
   if (decision.action != StartAction::kWait && now >= next_environment_check_at_) {
     next_environment_check_at_ = now + kEnvironmentCheckInterval;
-    environment_ = check_etcd_environment(config_);
+    environment_ = host_.check_environment();
     if (environment_ && !has_credentials_) {
-      environment_ = install_etcd_credentials(config_);
+      environment_ = host_.install_credentials();
       has_credentials_ = environment_.has_value();
     }
     // It counts as stalled, so that other members resume in its place.
@@ -327,8 +324,7 @@ std::string EtcdSupervisor::make_initial_cluster() const {
 
 void EtcdSupervisor::start_member(wire::MemberPhase phase, EtcdLaunch launch) {
   launch.generation = std::max<uint64_t>(directory_->get_state().generation(), 1);
-  launch.proxy_port = proxy_ != nullptr ? proxy_->get_port() : 0;
-  auto process = ChildProcess::start(make_etcd_command(config_, directory_->get_etcd_path(), launch));
+  auto process = host_.start_process(directory_->get_etcd_path(), std::move(launch));
   if (!process) return stop_member(process.error().message);
   spdlog::info("etcd member started as process {} in phase {}", (*process)->get_pid(),
                wire::MemberPhase_Name(phase));
@@ -358,7 +354,7 @@ void EtcdSupervisor::stop_member(const std::string& cause) {
   const uint64_t known_index = std::max(wal_.commit_index, member_ ? member_->status.applied_index : 0);
   member_.reset();
   attempt_id_ = runtime_.generate_random();
-  wal_ = read_etcd_wal(directory_->get_etcd_path());
+  wal_ = host_.read_wal(directory_->get_etcd_path());
   if (is_log_trusted_ && (wal_.log_index < known_index || directory_->is_log_directory_replaced())) {
     spdlog::warn(
         "the etcd member's data was replaced or rolled back: its log ends at index {}, and had reached {}",
@@ -414,7 +410,6 @@ void EtcdSupervisor::handle_summary(const MapSummary& summary) {
   }
 
   wire::SupervisorState state = directory_->get_state();
-  const bool has_new_revision = state.map_revision() != summary.revision;
   state.set_map_revision(summary.revision);
   state.clear_winner_site();
   if (summary.winner_site) state.set_winner_site(*summary.winner_site);
@@ -426,7 +421,7 @@ void EtcdSupervisor::handle_summary(const MapSummary& summary) {
     state.set_is_recovering(false);
     store_state(state);
     spdlog::warn("forced recovery finished at map revision {}", summary.revision);
-  } else if (has_new_revision) {
+  } else {
     directory_->store_state_in_background(state);
   }
 }
@@ -502,11 +497,11 @@ void EtcdSupervisor::trust_log() {
 
 void EtcdSupervisor::restart_member(wire::MemberPhase phase, uint64_t term, uint64_t vote) {
   // The decision to start rests on `wal_`.
-  if (read_etcd_wal(directory_->get_etcd_path()) != wal_) {
+  if (host_.read_wal(directory_->get_etcd_path()) != wal_) {
     is_log_trusted_ = false;
     return stop_member("its log changed while it was stopped");
   }
-  const Result<> raised = raise_etcd_term(directory_->get_etcd_path(), term, vote);
+  const Result<> raised = host_.raise_term(directory_->get_etcd_path(), term, vote);
   needs_replacement_ |= !raised && raised.error().code != ErrorCode::kAborted;
   if (!raised) return stop_member(raised.error().message);
   start_member(phase, {.initial_cluster = make_initial_cluster()});

@@ -5,13 +5,11 @@
 
 #include "cluster/cluster_map.h"
 #include "common/transport.h"
-#include "controller/etcd/etcd_command.h"
-#include "controller/etcd/etcd_wal.h"
+#include "controller/etcd/etcd_host.h"
 #include "controller/etcd/evidence_collector.h"
 #include "controller/etcd/map_store.h"
 #include "controller/etcd/member_directory.h"
 #include "controller/etcd/membership_manager.h"
-#include "controller/etcd/peer_proxy.h"
 #include "controller/etcd/space_manager.h"
 #include "controller/etcd/sync_monitor.h"
 #include "controller/metadata_store.h"
@@ -24,9 +22,8 @@ namespace twinstore {
 class EtcdSupervisor final : public MetadataStore, public PeerHandler {
  public:
   // `config` describes a controller and outlives the supervisor. `http` presents its certificate.
-  // Without `proxy`, etcd resolves its peers' names itself.
-  EtcdSupervisor(const ProcessConfig& config, std::unique_ptr<MemberDirectory> directory, Runtime& runtime,
-                 Transport& transport, HttpClient& http, EtcdPeerProxy* proxy = nullptr);
+  EtcdSupervisor(const ProcessConfig& config, std::unique_ptr<MemberDirectory> directory, EtcdHost& host,
+                 Runtime& runtime, Transport& transport, HttpClient& http);
 
   // Also true on one follower while the leader's controller is silent, as when only that process hangs.
   [[nodiscard]] bool is_leader() const override;
@@ -54,7 +51,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
  private:
   // What lasts as long as one etcd process.
   struct RunningMember {
-    std::unique_ptr<ChildProcess> process;
+    std::unique_ptr<EtcdProcess> process;
     wire::MemberPhase phase = wire::MEMBER_PHASE_STOPPED;
     Time started_at{};
     // An unverified member is stopped at this time.
@@ -75,7 +72,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   // The first stage of a forced recovery, which finds the latest map. The member is stopped meanwhile.
   struct MapSearch {
     // etcd on a copy of the member's data, until it has exited or its map has been read.
-    std::unique_ptr<ChildProcess> process;
+    std::unique_ptr<EtcdProcess> process;
     ClusterMap map;
     Time deadline;
     Time next_step_at;
@@ -120,7 +117,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
 
   const ProcessConfig& config_;
   const PeerId id_;
-  EtcdPeerProxy* const proxy_;
+  EtcdHost& host_;
   ControllerRoster roster_;
   std::unique_ptr<MemberDirectory> directory_;
   Runtime& runtime_;

@@ -72,9 +72,9 @@ void EtcdSupervisor::force_recovery(const StartEvidence& evidence) {
   map_search_.emplace().deadline = runtime_.now() + kMapSearchTimeout;
   if (!has_current_data(evidence, evidence.present.at(id_))) return;
   auto process = directory_->copy_data().and_then([&] {
-    return ChildProcess::start(make_etcd_command(
-        config_, directory_->get_copy_path(),
-        {.initial_cluster = make_initial_cluster(), .is_new_cluster = true, .is_forced = true}));
+    return host_.start_process(
+        directory_->get_copy_path(),
+        {.initial_cluster = make_initial_cluster(), .is_new_cluster = true, .is_forced = true});
   });
   if (!process) return end_map_search(tl::unexpected(process.error()));
   map_search_->process = std::move(*process);

@@ -1,0 +1,1 @@
+add_twinstore_test(supervisor twinstore_etcd)

@@ -1,0 +1,265 @@
+// The supervisor's rules in virtual time. tests/etcd/ has what depends on etcd itself.
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "tests/supervisor/supervised_cluster.h"
+
+namespace twinstore {
+namespace {
+
+using testing::HasSubstr;
+using Request = wire::ControlRequest;
+
+const Indexes kNorth = {kNorth1, kNorth2};
+const Indexes kSouth = {kSouth1, kSouth2};
+const Indexes kFive = {kNorth1, kNorth2, kSouth1, kSouth2, kWitness1};
+const Indexes kSeven = {kNorth1, kNorth2, kSouth1, kSouth2, kWitness1, kWitness2, kWitness3};
+const Indexes kPinned = {kNorth1, kNorth2, kSouth1};
+
+template <size_t kWitnessCount>
+class SupervisorTest : public testing::Test, protected SupervisedCluster {
+ protected:
+  SupervisorTest() : SupervisedCluster(kWitnessCount) {}
+  void TearDown() override { EXPECT_EQ(get_violation(), ""); }
+
+  // With the model's check of every committed entry, no revision is lost then.
+  void expect_map_survives(const Indexes& indexes) {
+    ASSERT_TRUE(wait_for_quorum(indexes) && commit_revision(indexes.back())) << describe_members();
+  }
+
+  void expect_stopped(const Indexes& indexes, const std::string& reason) {
+    const auto has_member = [&](ControllerIndex index) {
+      return get_supervisor(index).get_member_pid() != 0;
+    };
+    EXPECT_FALSE(wait_until([&] { return std::ranges::any_of(indexes, has_member); }, 60s));
+    EXPECT_THAT(get_status(indexes[0]).reason(), HasSubstr(reason));
+  }
+
+  void restart_controllers(const Indexes& indexes) {
+    kill_controllers(indexes);
+    start_controllers(indexes);
+  }
+
+  [[nodiscard]] bool wait_for_new_member(ControllerIndex index, pid_t former_pid = 0) {
+    return wait_until([&] {
+      const pid_t pid = get_supervisor(index).get_member_pid();
+      return pid != 0 && pid != former_pid;
+    });
+  }
+};
+
+using OneWitnessTest = SupervisorTest<1>;
+using ThreeWitnessTest = SupervisorTest<3>;
+
+TEST_F(OneWitnessTest, InterruptedRestartsOfTwoMembersNeedNoConfirmation) {
+  for (const ControllerIndex index : kNorth) {
+    restart_controllers({index});
+    ASSERT_TRUE(wait_for_new_member(index));
+    kill_controllers({index});
+  }
+  restart_controllers(kFive);
+  expect_map_survives(kFive);
+}
+
+TEST_F(OneWitnessTest, OutdatedStatusOfARestartedMemberCausesNoReplacement) {
+  ASSERT_TRUE(move_leadership(kWitness1));
+  const uint64_t member_id = get_status(kNorth1).member_id();
+  restart_controllers({kNorth1});
+  wire::PeerMessage outdated;
+  ASSERT_TRUE(wait_until([&] { return get_status(kNorth1).is_join_requested(); }));
+  *outdated.mutable_supervisor_status() = get_status(kNorth1);
+  ASSERT_NO_FATAL_FAILURE(expect_map_survives(kFive));
+  const pid_t pid = get_supervisor(kNorth1).get_member_pid();
+  silent_controller = kNorth1;
+  EXPECT_FALSE(wait_until(
+      [&] {
+        get_supervisor(kWitness1).handle_message(kFirstControllerId + kNorth1, outdated);
+        return get_supervisor(kNorth1).get_member_pid() != pid;
+      },
+      10s));
+  silent_controller.reset();
+  ASSERT_NO_FATAL_FAILURE(expect_map_survives(kFive));
+  EXPECT_EQ(get_status(kNorth1).member_id(), member_id);
+}
+
+TEST_F(OneWitnessTest, MemberResumesWithASiteDownIfItsControllerDidNotRestart) {
+  kill_controllers(kNorth);
+  ASSERT_TRUE(commit_revision(kWitness1));
+  const pid_t pid = get_supervisor(kWitness1).get_member_pid();
+  signal_member(kWitness1, SIGKILL);
+  ASSERT_TRUE(wait_for_new_member(kWitness1, pid));
+  ASSERT_NO_FATAL_FAILURE(expect_map_survives({kSouth1, kSouth2, kWitness1}));
+  start_controllers(kNorth);
+  expect_map_survives(kFive);
+}
+
+// South's members missed what North and the witness committed.
+TEST_F(OneWitnessTest, RolledBackWitnessDoesNotResumeWithTheFormerWinner) {
+  save_image(kWitness1);
+  kill_controllers(kSouth);
+  ASSERT_TRUE(commit_revision(kWitness1));
+  kill_controllers(kFive);
+  restore_image(kWitness1);
+  start_controllers({kSouth1, kSouth2, kWitness1});
+  expect_stopped({kSouth1, kSouth2, kWitness1}, "confirm-restart");
+  start_controllers({kNorth1});
+  expect_map_survives({kNorth1, kSouth1, kSouth2, kWitness1});
+}
+
+TEST_F(OneWitnessTest, RolledBackMemberDoesNotResumeWithAWitnessThatMissedItsCommits) {
+  ASSERT_TRUE(move_leadership(kNorth1));
+  save_image(kSouth1);
+  kill_controllers({kSouth2});
+  signal_member(kWitness1, SIGSTOP);
+  ASSERT_TRUE(commit_revision(kNorth1));
+  kill_controllers({kNorth1, kNorth2, kSouth1});
+  signal_member(kWitness1, SIGCONT);
+  restore_image(kSouth1);
+  start_controllers(kSouth);
+  expect_stopped(kSouth, "confirm-restart");
+  start_controllers({kNorth1});
+  expect_map_survives({kNorth1, kSouth1, kSouth2, kWitness1});
+}
+
+TEST_F(OneWitnessTest, RestartedMajorityResumesAfterConfirmation) {
+  kill_controllers(kFive);
+  start_controllers(kPinned);
+  expect_stopped(kPinned, "confirm-restart");
+  Request request;
+  request.set_action(Request::ACTION_CONFIRM_RESTART);
+  request.set_evidence_code("00000000");
+  EXPECT_THAT(get_supervisor(kNorth1).handle_control_request(request).refusal(), HasSubstr("does not match"));
+  EXPECT_THAT(confirm_action(kNorth1, Request::ACTION_RECOVER), HasSubstr("confirm-restart"));
+  ASSERT_EQ(confirm_action(kNorth1, Request::ACTION_CONFIRM_RESTART), "");
+  expect_map_survives(kPinned);
+}
+
+// The check that the other tests rely on can fail.
+TEST(EtcdModel, ReportsTheForkAfterAWrongConfirmation) {
+  SupervisedCluster cluster(1);
+  cluster.save_image(kWitness1);
+  cluster.kill_controllers(kSouth);
+  ASSERT_TRUE(cluster.commit_revision(kWitness1));
+  cluster.kill_controllers(kFive);
+  cluster.restore_image(kWitness1);
+  cluster.start_controllers({kSouth1, kSouth2, kWitness1});
+  cluster.run_for(2s);
+  ASSERT_EQ(cluster.confirm_action(kSouth1, Request::ACTION_CONFIRM_RESTART), "");
+  ASSERT_TRUE(cluster.wait_for_quorum(kSouth));
+  EXPECT_THAT(cluster.get_violation(), HasSubstr("another entry"));
+}
+
+TEST_F(OneWitnessTest, QuorumReturnsDuringALinkCutAfterTheWitnessAndOthersRestart) {
+  for (const Indexes& indexes : {Indexes{kWitness1, kSouth1}, {kWitness1, kNorth1, kSouth1}, kFive}) {
+    ASSERT_TRUE(move_leadership(kWitness1));
+    cut_network(kNorth, kSouth);
+    ASSERT_TRUE(commit_revision(kWitness1) && wait_for_quorum(kFive));
+    restart_controllers(indexes);
+    ASSERT_NO_FATAL_FAILURE(expect_map_survives({kWitness1}));
+    heal_network();
+    ASSERT_NO_FATAL_FAILURE(expect_map_survives(kFive));
+  }
+}
+
+// The statuses of the killed controllers still say that they vote.
+TEST_F(OneWitnessTest, RemovalRightAfterTwoFailuresWaitsForThem) {
+  ASSERT_TRUE(move_leadership(kNorth1));
+  kill_controllers({kNorth2, kSouth1});
+  request_voters(kPinned);
+  EXPECT_FALSE(wait_until([&] { return get_status(kNorth1).state().voter_record_index() > 0; }, 10s));
+  ASSERT_TRUE(commit_revision(kNorth1));
+  start_controllers(kFive);
+  ASSERT_TRUE(wait_until([&] { return has_requested_voters(); }));
+}
+
+// By the earlier voters, South's members and the witness are a quorum, and one of them has been rolled back.
+TEST_F(OneWitnessTest, FormerVotersDoNotResumeOnTheirOldData) {
+  save_image(kSouth1);
+  kill_controllers({kSouth2, kWitness1});
+  request_voters(kPinned);
+  ASSERT_TRUE(wait_until([&] { return has_requested_voters(); }));
+  kill_controllers(kFive);
+  restore_image(kSouth1);
+  start_controllers({kNorth2, kSouth1, kSouth2, kWitness1});
+  expect_stopped({kNorth2, kSouth1, kSouth2, kWitness1}, "1 reachable members hold data and a quorum is 2");
+  start_controllers({kNorth1});
+  expect_map_survives(kPinned);
+}
+
+TEST_F(ThreeWitnessTest, AnyControllerReturnsEmptyOrRolledBackWhileASiteIsDown) {
+  const Indexes survivors = {kSouth1, kSouth2, kWitness1, kWitness2, kWitness3};
+  for (const ControllerIndex index : {kSouth1, kWitness2}) save_image(index);
+  kill_controllers(kNorth);
+  for (const ControllerIndex index : survivors) {
+    ASSERT_TRUE(move_leadership(index) && commit_revision(index));
+    kill_controllers({index});
+    restore_image(index);
+    start_controllers({index});
+    ASSERT_NO_FATAL_FAILURE(expect_map_survives(survivors));
+  }
+}
+
+TEST_F(ThreeWitnessTest, FiveEndABlackoutAndFourNeedAConfirmation) {
+  save_image(kWitness1);
+  kill_controllers({kSouth1, kSouth2, kWitness2});
+  ASSERT_TRUE(commit_revision(kWitness1));
+  kill_controllers(kSeven);
+  restore_image(kWitness1);
+  start_controllers({kSouth1, kSouth2, kWitness1, kWitness2});
+  expect_stopped({kSouth1, kSouth2, kWitness1, kWitness2}, "confirm-restart");
+  start_controllers({kWitness3});
+  expect_map_survives({kSouth1, kSouth2, kWitness1, kWitness2, kWitness3});
+}
+
+class RandomFaultTest : public testing::TestWithParam<uint64_t> {};
+
+Indexes draw_controllers(sim::Random& random) {
+  const std::vector<Indexes> groups = {
+      kNorth, kSouth, kSeven, {random.choose(kSeven), random.choose(kSeven)}};
+  return random.draw_chance(0.4) ? Indexes{random.choose(kSeven)} : random.choose(groups);
+}
+
+// Crashes, cuts and changes of the voters at random moments. Odd seeds also roll one member back or empty it.
+TEST_P(RandomFaultTest, MapNeverForksAndCrashesAloneNeedNoOperator) {
+  const uint64_t seed = GetParam();
+  SupervisedCluster cluster(seed % 4 < 2 ? 1 : 3, seed);
+  sim::Random& random = cluster.get_random();
+  const std::vector<Indexes> voter_sets = {
+      kFive, kSeven, kPinned, {kSouth1, kSouth2, kWitness1}, {kNorth1, kNorth2, kSouth1, kSouth2, kWitness3}};
+  const ControllerIndex damaged = random.choose(kSeven);
+  cluster.start_controllers(kSeven);
+  for (int step = 0; step < 40; ++step) {
+    const int64_t kind = random.draw_integer(0, 11);
+    const Indexes indexes = draw_controllers(random);
+    spdlog::info("step {}: kind {} on {}", step, kind,
+                 fmt::join(std::vector<int>(indexes.begin(), indexes.end()), " "));
+    if (kind <= 1) cluster.request_voters(random.choose(voter_sets));
+    if (kind == 2 || kind == 3) cluster.kill_controllers(indexes);
+    if (kind >= 3 && kind <= 6) cluster.start_controllers(kind == 3 ? indexes : kSeven);
+    if (kind == 5 || kind == 6) cluster.heal_network();
+    if (kind == 7) cluster.cut_network(indexes, draw_controllers(random));
+    if (kind == 8) cluster.signal_member(indexes[0], SIGKILL);
+    if (kind == 9) cluster.save_image(damaged);
+    if (kind >= 10 && seed % 2 == 1) {
+      cluster.kill_controllers({damaged});
+      cluster.restore_image(damaged);
+      cluster.start_controllers({damaged});
+    }
+    if (cluster.is_running(indexes[0])) cluster.start_commit(indexes[0]);
+    cluster.run_for(random.draw_logarithmic_duration(20ms, 4s));
+    ASSERT_EQ(cluster.get_violation(), "") << cluster.describe_members();
+  }
+  cluster.heal_network();
+  cluster.start_controllers(kSeven);
+  const bool has_recovered = cluster.wait_until([&] { return cluster.has_requested_voters(); }, 180s);
+  EXPECT_TRUE(has_recovered || seed % 2 == 1) << cluster.describe_members();
+  EXPECT_EQ(cluster.get_violation(), "") << cluster.describe_members();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::Range<uint64_t>(0, 80));
+
+}  // namespace
+}  // namespace twinstore
