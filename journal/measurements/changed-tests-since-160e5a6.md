@@ -58,3 +58,5 @@ Most tests that only add coverage were not read. The repairs came later, and wer
 | `skip_deduplication` and `forget_grants_at_restart` | They follow the source. | The same bugs. |
 | The history checker counts `already_exists`, `failed_precondition` and aborts as not applied. | The exactly-once rule. | Stricter than an unknown outcome. |
 | Reproductions: a chunk's name, `/readyz` for `/healthz`, and a weaker durability in the last second before a site's loss | Approved changes. | As strict. The last also compares whole replies. |
+| Six `RestartTest` cases that check only the start policy moved to `tests/supervisor/`, under their names. | Virtual time. | The same steps, with 60 s in place of 5 s for "stays stopped", and a check of every committed entry. Not yet read by a second reader. |
+| `EtcdPeerProxy.DialsOnlyThePeersThatHaveNames` no longer expects no proxy without names. `ScenarioTest` accepts any witness as the leader. | Controllers can be added. | The proxy test also checks a target before it is added. Not yet read by a second reader. |

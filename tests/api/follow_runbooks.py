@@ -14,7 +14,14 @@ import time
 import unittest
 from pathlib import Path
 
-from maintenance_test_case import MaintenanceTestCase, Status, count_volume_copies, find_free_addresses, has_finding
+from maintenance_test_case import (
+    MaintenanceTestCase,
+    Status,
+    count_volume_copies,
+    find_free_addresses,
+    has_finding,
+    make_address_options,
+)
 from prometheus_server import RULES, PrometheusServer
 
 CONTROLLERS = ("north-c1", "north-c2", "south-c1", "south-c2", "witness")
@@ -66,6 +73,9 @@ class RunbookTestCase(MaintenanceTestCase):
         status = self.wait_for_status(lambda status: all(has_finding(status, code) for code in codes))
         print(*(f"{finding['code']}: {finding['message']}" for finding in status["findings"]), sep="\n")
         return status
+
+    def wait_for_votes(self) -> None:
+        self.wait_for_status(lambda status: not has_finding(status, "CONTROLLERS_CHANGING"))
 
     def wait_for_copy_count(self, disk_name: str, copy_count: int) -> None:
         self.wait_for_disk(disk_name, lambda disk: disk.get("replicaCount", 0) == copy_count)
@@ -284,8 +294,11 @@ class ControllerTest(RunbookTestCase):
 
 
 class LostMajorityTest(RunbookTestCase):
-    def test_site_and_witness_are_lost(self) -> None:
+    def lose_quorum(self) -> None:
         self.inject_faults("power-loss", "controller:witness", "site:north")
+
+    def test_site_and_witness_are_lost(self) -> None:
+        self.lose_quorum()
         self.wait_for_codes("NO_CONTROLLER_QUORUM")
         time.sleep(3)
         evidence = self.run_program(
@@ -302,6 +315,38 @@ class LostMajorityTest(RunbookTestCase):
             self.inject_faults("start", target)
             time.sleep(5)
         self.check_history()
+
+
+class LostPinnedSiteTest(LostMajorityTest):
+    def lose_quorum(self) -> None:
+        self.run_command("site pin-quorum north")
+        self.wait_for_votes()
+        super().lose_quorum()
+
+
+class LostWitnessTest(RunbookTestCase):
+    def test_witness_is_moved_and_two_are_added(self) -> None:
+        self.inject_controller_faults("kill", "witness")
+        self.assertFalse(self.wait_for_codes("CONTROLLERS_DOWN").get("isFailoverReady"))
+        self.run_command("site pin-quorum north --timeout 60")
+        self.wait_for_votes()
+        self.prometheus.wait_for_alert("TwinstoreDegraded", code="QUORUM_PINNED")
+        self.run_command("status", exit_code=1)
+        self.run_command(f"controller move witness office-1 {make_address_options()}")
+        self.inject_controller_faults("start", "office-1")
+        self.run_command("site unpin-quorum north")
+        self.wait_until_healthy()
+        self.run_command("certificate revoke witness --directory lab")
+        for name in ("office-2", "mistyped"):
+            self.run_command(f"controller add {name} --site witness {make_address_options()}")
+        self.inject_controller_faults("start", "office-2")
+        self.wait_for_codes("CONTROLLERS_CHANGING", "CONTROLLERS_DOWN")
+        self.run_command("controller remove mistyped")
+        self.run_command(f"controller add office-3 --site witness {make_address_options()}")
+        self.inject_controller_faults("start", "office-3")
+        self.check_history()
+        self.run_command("controller list --config lab/office-3/config.toml")
+        self.assertIn("CONTROLLER_REMOVED", self.run_command("events --limit 12"))
 
 
 class SiteTest(RunbookTestCase):

@@ -9,6 +9,7 @@ import socket
 import subprocess
 import time
 from collections.abc import Callable
+from contextlib import ExitStack
 from typing import Any
 
 from lab_test_case import LabTestCase
@@ -20,6 +21,16 @@ Status = dict[str, Any]
 def find_free_addresses() -> list[str]:
     with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
         return [f"127.0.0.1:{listener.getsockname()[1]}" for listener in (first, second)]
+
+
+def make_address_options(host: str = "127.0.0.1") -> str:
+    """For `controller add` and `move`."""
+    with ExitStack() as stack:
+        ports = [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(3)]
+    return (
+        f"--directory lab --peer-address {host}:{ports[0]} --etcd-peer-address {host}:{ports[1]} "
+        f"--etcd-client-address 127.0.0.1:{ports[2]}"
+    )
 
 
 def has_finding(status: Status, code: str) -> bool:

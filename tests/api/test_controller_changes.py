@@ -2,23 +2,12 @@
 
 import re
 import shutil
-import socket
 import time
 import unittest
-from contextlib import ExitStack
 
-from maintenance_test_case import WAIT_TIMEOUT_SECONDS, MaintenanceTestCase, Status, has_finding
+from maintenance_test_case import WAIT_TIMEOUT_SECONDS, MaintenanceTestCase, Status, has_finding, make_address_options
 
 SITE_CONTROLLERS = {"north-c1", "north-c2", "south-c1", "south-c2"}
-
-
-def make_address_options(host: str = "127.0.0.1") -> str:
-    with ExitStack() as stack:
-        ports = [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(3)]
-    return (
-        f"--directory lab --peer-address {host}:{ports[0]} --etcd-peer-address {host}:{ports[1]} "
-        f"--etcd-client-address 127.0.0.1:{ports[2]}"
-    )
 
 
 def list_voters(status: Status) -> set[str]:
