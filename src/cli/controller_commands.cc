@@ -66,7 +66,11 @@ void print_evidence(const ProcessConfig& config, const wire::ControlReply& reply
   constexpr std::string_view kRow = "{:<20} {:<10} {:<14} {:>10} {:>10} {:>16}  {}\n";
   fmt::print(kRow, "CONTROLLER", "SITE", "MEMBER", "GENERATION", "LOG INDEX", "MAP REVISION", "WINNER");
   std::string reasons;
-  for (const wire::ControlReply::RosterEntry& controller : reply.roster()) {
+  // Until the upgrade's restart, this program may ask a controller of a release that sends no roster.
+  auto roster = reply.roster();
+  for (size_t index = 0; reply.roster().empty() && index < topology.controllers.size(); ++index)
+    *roster.Add() = make_roster_entry(topology.controllers[index]);
+  for (const wire::ControlReply::RosterEntry& controller : roster) {
     const std::string_view site = get_site_name(topology, controller.site());
     const auto status =
         std::ranges::find(reply.controllers(), controller.id(), &wire::SupervisorStatus::controller);
@@ -81,7 +85,7 @@ void print_evidence(const ProcessConfig& config, const wire::ControlReply& reply
                state.has_winner_site() ? get_site_name(topology, state.winner_site()) : "-");
     if (!status->reason().empty()) reasons += fmt::format("{}: {}\n", controller.name(), status->reason());
   }
-  if (std::ranges::count(reply.roster(), config.get_process().id, &wire::ControlReply::RosterEntry::id) == 0)
+  if (std::ranges::count(roster, config.get_process().id, &wire::ControlReply::RosterEntry::id) == 0)
     reasons += fmt::format("{}: this controller is not in the cluster map; stop it if it was removed\n",
                            config.name);
   fmt::print("\n{} nodes report. The highest map revision on a node is {}.\n{}", reply.reporting_node_count(),

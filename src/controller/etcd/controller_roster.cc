@@ -33,4 +33,12 @@ ControllerRoster make_controller_roster(const Topology& topology, const wire::Cl
   return roster;
 }
 
+wire::ControlReply::RosterEntry make_roster_entry(const ControllerSpec& controller) {
+  wire::ControlReply::RosterEntry entry;
+  entry.set_id(controller.id);
+  entry.set_name(controller.name);
+  entry.set_site(controller.site);
+  return entry;
+}
+
 }  // namespace twinstore

@@ -5,6 +5,7 @@
 
 #include "common/topology.h"
 #include "twinstore/wire/cluster.pb.h"
+#include "twinstore/wire/etcd.pb.h"
 
 namespace twinstore {
 
@@ -24,5 +25,7 @@ struct ControllerRoster {
 ControllerRoster make_controller_roster(const Topology& topology);
 // `topology` supplies the etcd addresses of the cluster's first controllers.
 ControllerRoster make_controller_roster(const Topology& topology, const wire::ClusterSettings& settings);
+
+wire::ControlReply::RosterEntry make_roster_entry(const ControllerSpec& controller);
 
 }  // namespace twinstore

@@ -29,6 +29,10 @@ size_t count_members(const Statuses& statuses, const VoterSet& voters) {
                                [&](const Status* status) { return voters.contains(status->controller()); });
 }
 
+bool is_majority(const Statuses& statuses, const VoterSet& voters) {
+  return count_members(statuses, voters) >= get_quorum_size(voters.size());
+}
+
 // The present controllers, as far as they belong to the highest generation. Each rule must hold in every
 // configuration that the latest voter record allows.
 struct Census {
@@ -61,9 +65,15 @@ struct Census {
   [[nodiscard]] size_t get_quorum() const { return get_quorum_size(configurations.back().size()); }
 
   [[nodiscard]] bool is_quorum(const Statuses& members) const {
-    return std::ranges::all_of(configurations, [&](const VoterSet& voters) {
-      return count_members(members, voters) >= get_quorum_size(voters.size());
-    });
+    return std::ranges::all_of(configurations, std::bind_front(is_majority, std::cref(members)));
+  }
+
+  // Whether every past quorum has a member that is present, and the holders may be enough for the next one.
+  [[nodiscard]] bool can_form_quorum() const {
+    Statuses present = holders;
+    present.insert(present.end(), outdated.begin(), outdated.end());
+    return is_quorum(present) &&
+           std::ranges::any_of(configurations, std::bind_front(is_majority, std::cref(holders)));
   }
 
   // Any past quorum has two of `members` and `outdated`, so one rolled-back member loses nothing.
@@ -170,16 +180,26 @@ std::vector<const Status*> select_voters(const Census& census) {
   });
   // Running members that are a quorum by count are partitioned from each other, and need one more.
   const size_t running_count = std::ranges::count_if(voters, is_verified);
-  Statuses selected;
-  for (const Status* status : voters) {
-    if (selected.size() > running_count && census.is_quorum(selected)) break;
-    selected.push_back(status);
-  }
-  // A quorum of the larger of two configurations may hold a stale quorum of the smaller one. That one starts
-  // first then, and catches up even if etcd turns out to need another member.
-  const size_t min_count = std::max(get_quorum_size(census.configurations.front().size()), running_count + 1);
-  if (selected.size() > min_count && can_elect_stale_leader(selected, census)) selected.pop_back();
-  return selected;
+  const auto select_quorum = [&](const Statuses& candidates, const auto& is_enough) {
+    Statuses selected;
+    for (const Status* status : candidates) {
+      if (selected.size() > running_count && is_enough(selected)) break;
+      selected.push_back(status);
+    }
+    return selected;
+  };
+  Statuses selected = select_quorum(voters, std::bind_front(&Census::is_quorum, &census));
+  if (census.configurations.size() == 1 || !can_elect_stale_leader(selected, census)) return selected;
+  // A quorum of both configurations may hold a stale quorum of one. A quorum of the smaller one starts first
+  // then, and catches up even if etcd turns out to need another member.
+  const VoterSet& certain_voters = census.configurations.front();
+  std::erase_if(voters, [&](const Status* status) {
+    return !certain_voters.contains(status->controller()) && !is_verified(status) &&
+           is_lagging(status, census.holders);
+  });
+  Statuses smaller =
+      select_quorum(voters, [&](const Statuses& members) { return is_majority(members, certain_voters); });
+  return census.is_quorum(smaller) || std::ranges::none_of(census.holders, is_stalled) ? smaller : selected;
 }
 
 Result<> check_quorum_is_lost(const Census& census) {
@@ -242,7 +262,7 @@ StartDecision decide_start(const StartEvidence& evidence) {
   if (!census.live.empty())
     return {StartAction::kJoin, "a quorum is alive and will restart or replace this member"};
   if (census.generation == 0) return decide_bootstrap(evidence);
-  if (!census.is_quorum(census.holders)) {
+  if (!census.can_form_quorum()) {
     return {StartAction::kWait,
             fmt::format("{} reachable members hold data and a quorum is {}; start the others, or if they "
                         "are lost run `twinstore controller recover`",
@@ -279,7 +299,7 @@ StartDecision decide_start(const StartEvidence& evidence) {
 Result<> check_restart_confirmation(const StartEvidence& evidence) {
   const Census census(evidence);
   if (Result<> result = check_quorum_is_lost(census); !result) return result;
-  if (census.generation > 0 && census.is_quorum(census.holders)) return {};
+  if (census.generation > 0 && census.can_form_quorum()) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "the {} reachable members that hold data are no quorum; start more, or run `twinstore "
                     "controller recover`",

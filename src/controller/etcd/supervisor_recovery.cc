@@ -29,12 +29,8 @@ wire::ControlReply EtcdSupervisor::handle_control_request(const wire::ControlReq
   const StartEvidence evidence = collector_.collect_evidence(runtime_.now(), make_status());
   wire::ControlReply reply;
   for (const auto& [id, status] : evidence.present) *reply.add_controllers() = status;
-  for (const ControllerSpec& controller : roster_.controllers) {
-    wire::ControlReply::RosterEntry& entry = *reply.add_roster();
-    entry.set_id(controller.id);
-    entry.set_name(controller.name);
-    entry.set_site(controller.site);
-  }
+  for (const ControllerSpec& controller : roster_.controllers)
+    *reply.add_roster() = make_roster_entry(controller);
   reply.set_reporting_node_count(evidence.reporting_node_count);
   reply.set_highest_node_revision(evidence.highest_node_revision);
   reply.set_evidence_code(make_evidence_code(evidence));
