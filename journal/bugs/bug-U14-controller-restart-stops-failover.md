@@ -2,7 +2,7 @@
 
 Model-written. Found by a model that tested earlier suspicions. Line numbers are those of commit d791b1c.
 
-**Open.** Its expected failure is `tests/known_issues/known/controller_restart_stops_failover.py`. No fix has been merged.
+**Fixed by [three witnesses](../decisions/changing-controllers.md); open with one.** Its expected failure is `tests/known_issues/known/controller_restart_stops_failover.py`.
 
 **Promises:** B8, B11 (F22 admits it).
 

@@ -89,7 +89,7 @@ ChildProcessOptions make_etcd_command(const ProcessConfig& config,
   arguments.push_back("--peer-crl-file=" + tls.crl_file.string());
   // etcd would obey inherited ETCD_* and proxy variables. By default each of its own lookups would wait 5 s
   // for a dead name server. With more than one Go processor, an idle member spends a fifth of its CPU time on
-  // waking threads, and a commit is under 1 ms faster (journal/decisions/etcd-timing.md).
+  // waking threads, and a commit is under 1 ms faster (journal/decisions/changing-controllers.md).
   std::vector<std::string> environment = {"GOMAXPROCS=1", "RES_OPTIONS=timeout:1"};
   if (launch.proxy_port != 0) {
     environment.push_back(fmt::format("HTTPS_PROXY=http://127.0.0.1:{}", launch.proxy_port));

@@ -1,0 +1,72 @@
+# Three witnesses, and changing the controllers
+
+Model-written.
+
+## Problem
+
+With five controllers, every second failure after a site needed an operator. Without the witness a link cut stopped both sites, and with North down one restart
+ended failover ([U14](../bugs/bug-U14-controller-restart-stops-failover.md)). No controller could be added or moved, so a released cluster could not be improved.
+
+## Seven controllers
+
+The quorum is four, and the existing rollback formula asks for five members with data, so no safety rule changed. Two rules assumed one witness:
+
+- Every controller handed the leadership to the first well-connected witness, so three passed it around. A witness now keeps it while it reaches both sites.
+- Readiness and findings counted the map's rows. They now count voters.
+
+Witnesses that see different things in a link cut need no rule: Raft elects one leader, the others relay reports to it, and only it chooses the winner.
+
+## The voters must be known without a quorum
+
+The start policy took the quorum from the union of all controllers that were ever admitted. That cannot shrink, and it is wrong for six: a learner counted as one of the four members that detect a rollback.
+
+| Option | Verdict |
+|---|---|
+| Read the membership from each stopped member's log and snapshot. | Not built. It needs more of etcd's private format, and a rolled-back member would still report an old one. |
+| Take it from the cluster map. | Not built. The map states the intention, and etcd follows it in steps. |
+| A voter record in the supervisors' state, announced before each step and closed after it. | Chosen. It replaces the union and the enlargement index, and reuses their fields, so released state files need no conversion. |
+
+`voter_record.h` has the argument. The map holds the intention, so a command is one revision, and any later leader finishes the change.
+A move is an addition whose predecessor leaves once the successor votes. Changing the address in place would leave the witness without a vote until its new machine runs.
+
+## One witness
+
+`site pin-quorum` leaves three voters, two of them in one site. Removing only the witness leaves 2 + 2, which helps nobody.
+Pinning during every drain would end failover to the drained site, which is documented, so a drain pins only while the witness is away.
+
+Not built: pinning to the survivor by itself during a site outage, which would end U14 with one witness too. Every brief outage would replace two members, and the loss of the survivor
+would need `controller recover` where a confirmation suffices now. An operator can ask for it.
+
+## What the tests found
+
+| Found by | Fault | Fix |
+|---|---|---|
+| A lab test | A removal was accepted 0.6 s after a kill, on statuses that still said "voting". | A member counts only if the leader has its acknowledgement of a recent entry. |
+| The policy model | A learner that died after it had caught up was promoted, which ended a bare quorum. A single voter forked after its rollback. | The same check; at least three intended voters. |
+| The `growth` drill | Status called a change complete while the last promotion was only announced. The drill then removed a site and a witness, and lost the quorum. | Status reports the announced voter as changing. |
+| The supervisors on a model of etcd | 9 of 136 seeds with crashes alone needed `confirm-restart` although all controllers were back, because a voter that had missed a change counted as absent. | It counts against a rollback, and still does not run. |
+| The same, 2,000 seeds | Four were stuck in the middle of a change, three of them without saying why. None forked. | A quorum of either configuration may start. Seed 724 still needs a confirmation, and asks for it. |
+
+The remaining case is U11: the policy takes every longer log for a committed one. An entry that too few present members hold to have been committed could be ignored. That was not built.
+
+## Idle processor time
+
+An idle lab of 12 nodes. One request cost all members together 2.5 ms for a linearizable read, 1.1 ms for a status and 4.7 ms for `/metrics`.
+The controllers' profile is flat: it is the wake-ups for 240 node reports a second each.
+
+| Change, five controllers, one run each | etcd, millicores | Controllers, millicores |
+|---|---|---|
+| Before | 253 | 172 |
+| Reads every 400 ms while the leader is settled; metrics only after a new entry; unchanged statuses every 200 ms | 193 | 183 |
+| Also unchanged standby reports every 180 ms | 187 | 165 |
+| The second row with `GOMAXPROCS` 2; with 1 | 187; 144 | 185; 181 |
+
+[performance.md](../../docs/performance.md#controllers) has the alternating runs of the result. With one Go processor, the median commit on seven members took 2.6 to 3.0 ms against 2.5 to 3.4,
+and 9.1 to 10.5 ms against 8.8 to 9.5 for 130 KB. From the active controller's kill to the next eviction, the means were 0.74 s before (36 kills), 0.74 s with four
+processors (48) and 0.77 s with one (84), each with a standard error of 0.02 s. A cost of about 20 ms is therefore possible.
+
+Not tried: an etcd heartbeat of 100 ms, which makes elections coarser, and fewer node reports to standbys, which relay them.
+
+## etcd 3.5
+
+Not supported: Debian 12 has 3.4.23 and conda-forge at most 3.4.16, so it could not be tested.
