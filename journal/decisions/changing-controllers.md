@@ -41,7 +41,7 @@ would need `controller recover` where a confirmation suffices now. An operator c
 
 | Found by | Fault | Fix |
 |---|---|---|
-| A lab test | A removal was accepted 0.6 s after a kill, on statuses that still said "voting". | A member counts only if the leader has its acknowledgement of a recent entry. |
+| A lab test | A removal was accepted right after a kill, on statuses that still said "voting". | A member counts only if the leader has its acknowledgement of a recent entry. |
 | The policy model | A learner that died after it had caught up was promoted, which ended a bare quorum. A single voter forked after its rollback. | The same check; at least three intended voters. |
 | The `growth` drill | Status called a change complete while the last promotion was only announced. The drill then removed a site and a witness, and lost the quorum. | Status reports the announced voter as changing. |
 | The supervisors on a model of etcd | 9 of 136 seeds with crashes alone needed `confirm-restart` although all controllers were back, because a voter that had missed a change counted as absent. | It counts against a rollback, and still does not run. |

@@ -131,12 +131,6 @@ void Controller::send_controller_report() {
   message.mutable_controller_report()->set_is_active(is_active());
   message.mutable_controller_report()->set_is_voting(can_vote());
   *message.mutable_controller_report()->mutable_file_settings() = settings_.get_reported_values();
-  // The active controller's reports steer the relays, which must start within a few heartbeats even if one is
-  // lost. A standby's unchanged report only shows that it is alive, and counts for four of these intervals.
-  const std::string bytes = message.SerializeAsString();
-  if (std::exchange(sent_report_, bytes) == bytes && runtime_.now() < report_repeat_time_ && !is_active())
-    return;
-  report_repeat_time_ = runtime_.now() + timing_.suspicion_timeout / 2 - timing_.heartbeat_interval / 2;
   for (const wire::NodeInfo& controller : get_settings().controllers()) {
     if (controller.id() != options_.id) transport_.send(controller.id(), Lane::kControl, message);
   }

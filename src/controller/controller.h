@@ -137,9 +137,6 @@ class Controller : public PeerHandler {
   Time last_tick_time_;
   Time last_disk_change_time_;
   Time next_report_time_;
-  // The report that the other controllers received last, and when it is repeated at the latest.
-  std::string sent_report_;
-  Time report_repeat_time_{};
   Time next_plan_time_;
   Time next_checkpoint_time_;
   Time next_rebalance_time_;
