@@ -58,10 +58,13 @@ The controllers' profile is flat: it is the wake-ups for 240 node reports a seco
 |---|---|---|
 | Before | 253 | 172 |
 | Reads every 400 ms while the leader is settled; metrics only after a new entry; unchanged statuses every 200 ms | 193 | 183 |
-| Also unchanged standby reports every 180 ms | 187 | 165 |
+| Also unchanged standby reports every 180 ms (not adopted) | 187 | 165 |
 | The second row with `GOMAXPROCS` 2; with 1 | 187; 144 | 185; 181 |
 
-[performance.md](../../docs/performance.md#controllers) has the alternating runs of the result. With one Go processor, the median commit on seven members took 2.6 to 3.0 ms against 2.5 to 3.4,
+Fewer standby reports change the simulator's random stream, and three scripted tests then failed by narrow margins or on other bugs, so 18 millicores were left.
+One of those is real: a site that is 83% full can end with its only free room on a disk that already has the short volume.
+
+With one Go processor, the median commit on seven members took 2.6 to 3.0 ms against 2.5 to 3.4,
 and 9.1 to 10.5 ms against 8.8 to 9.5 for 130 KB. From the active controller's kill to the next eviction, the means were 0.74 s before (36 kills), 0.74 s with four
 processors (48) and 0.77 s with one (84), each with a standard error of 0.02 s. A cost of about 20 ms is therefore possible.
 
