@@ -38,7 +38,10 @@ The 59 ms is the failback. The window has not run on separate machines or at 10 
 ## Failback
 
 Clients kept their routes for 2 s after a failback, so their calls went through a former owner and across the link. A Get's reply now says when the node is not the owner, and the C++ client then fetches the routes.
-In the simulator's lookup-heavy return, p99 went from 286 to 201 ms, but the two builds also differed in the commit path.
+In the simulator, 371 reads instead of 878 were forwarded. A wrong guess: it does not change the p99 of a return under a lookup-heavy load (234 ms), where the serving site's CPUs are full.
+
+With this, staged values and the shorter commit, the drill gave 25.3 ms against a healthy 17.0 ms (1.49x), 94% of the spare capacity and 28.6 s. The 5 s of the failback had 29.7 ms.
+The gate of 1.25x is missed. The median rises by 2.7 ms and p99 by 8 ms, which is about the window's drain time and threshold.
 
 ## Batch work
 

@@ -148,5 +148,20 @@ TEST_F(RebuildLoadTest, ReturningSiteDelaysFewCountersUnderALookupHeavyLoad) {
   EXPECT_LE(rebuild.phase.transactions.compute_percentile(0.99), kLateCommitLatency);
 }
 
+TEST_F(RebuildLoadTest, ClientsFollowAFailbackAtOnce) {
+  constexpr double kLookupsPerSecond = 1000;
+  start_cluster(0, {});
+  const auto forwarded_count = std::make_shared<int>(0);
+  const ClusterMap& map = get_cluster().get_map();
+  get_cluster().get_network().add_observer([=, &map](PeerId sender, PeerId receiver, const auto& message) {
+    *forwarded_count +=
+        message.has_read() && map.are_in_different_sites(sender, receiver) && receiver <= 3 ? 1 : 0;
+  });
+  run_rebuild({.transactions = 50, .lookups = kLookupsPerSecond}, false);
+  // Half of the volumes return to North, and routes otherwise last for 2 s.
+  fmt::print("{} reads were forwarded to North\n", *forwarded_count);
+  EXPECT_LE(*forwarded_count, 0.6 * kLookupsPerSecond);
+}
+
 }  // namespace
 }  // namespace twinstore::sim
