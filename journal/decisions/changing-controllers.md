@@ -61,7 +61,15 @@ The controllers' profile is flat: it is the wake-ups for 240 node reports a seco
 | Also unchanged standby reports every 180 ms (not adopted) | 187 | 165 |
 | The second row with `GOMAXPROCS` 2; with 1 | 187; 144 | 185; 181 |
 
-Fewer standby reports change the simulator's random stream, and three scripted tests then failed by narrow margins or on other bugs, so 18 millicores were left.
+The result, in three alternating runs of 3 s. The controllers' column includes changes to the transport that landed meanwhile, and the machine's other load varied.
+
+| Build | etcd, millicores | Controllers, millicores |
+|---|---|---|
+| Before, five controllers | 324, 244, 213 | 210, 169, 160 |
+| Now, five | 149, 124, 133 | 176, 134, 152 |
+| Now, seven | 179, 170, 209 | 208, 203, 242 |
+
+Fewer standby reports change the simulator's random stream, and three scripted tests then failed, so 18 millicores were left.
 One of those is real: a site that is 83% full can end with its only free room on a disk that already has the short volume.
 
 With one Go processor, the median commit on seven members took 2.6 to 3.0 ms against 2.5 to 3.4,
