@@ -10,7 +10,7 @@
 #include "storage/generation_state.h"
 #include "storage/resident_indexes.h"
 #include "storage/space_reserve.h"
-#include "storage/value_log.h"
+#include "storage/value_log_verifier.h"
 #include "storage/write_reservations.h"
 
 namespace twinstore {
@@ -59,7 +59,9 @@ class DirectoryStore final : public DiskStore {
     });
   }
 
-  void set_scrub_interval(Duration interval) override { verifier_.set_interval(interval); }
+  void set_scrub_interval(Duration interval) override {
+    verifier_.set_interval(options_.scrub_interval = interval);
+  }
 
   [[nodiscard]] DiskHealth get_health() const override {
     DiskHealth health = log_.get_health();
@@ -195,6 +197,7 @@ class DirectoryStore final : public DiskStore {
     log_.compact_segments(std::min(options_.reclaim_interval, kSegmentCompactionDelay),
                           verifier_.get_open_segment());
     verifier_.advance_verification();
+    value_verifier_.advance_verification(options_.scrub_interval);
     maintenance_.update_large_volumes();
     load_meter_.update_load(cells_.take_read_costs());
     executor_.schedule(kMaintenanceInterval, [this] { run_maintenance(); });
@@ -206,6 +209,7 @@ class DirectoryStore final : public DiskStore {
   CellStore cells_;
   DiskLog log_;
   ValueLog value_log_;
+  ValueLogVerifier value_verifier_{executor_.get_runtime(), log_, value_log_};
   DiskVerifier verifier_;
   SpaceMonitor space_;
   DiskLoadMeter load_meter_;

@@ -117,8 +117,12 @@ Result<std::optional<ValueExtent>> ValueCatalog::try_adopt(CellSpace space, std:
   Space& state = spaces_[space];
   uint64_t& size = state.file_sizes[extent->file];
   size = std::max(size, extent->offset + extent->size);
-  state.added_bytes += cell.size();
-  state.filter.add_hashes({&key_hash, 1});
+  if (extent->version == 0) {
+    state.staged_files[key_hash] = extent->file;
+  } else {
+    state.added_bytes += cell.size();
+    state.filter.add_hashes({&key_hash, 1});
+  }
   state.needs_scan |= !log_index_.has_file(extent->file);
   return extent;
 }
@@ -153,7 +157,13 @@ bool ValueCatalog::release_key(CellSpace space, std::string_view key) {
   const uint64_t hash = compute_checksum(key);
   const std::lock_guard lock(mutex_);
   const auto state = spaces_.find(space);
-  if (state == spaces_.end() || !state->second.filter.may_contain(hash)) return false;
+  if (state == spaces_.end()) return false;
+  // Each upload deletes a staged cell. The release of its file starts a scan anyway.
+  if (const auto staged = state->second.staged_files.extract(hash)) {
+    state->second.needs_scan |= !log_index_.has_file(staged.mapped());
+    return true;
+  }
+  if (!state->second.filter.may_contain(hash)) return false;
   state->second.needs_scan = true;
   return true;
 }

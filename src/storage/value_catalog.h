@@ -84,6 +84,8 @@ class ValueCatalog {
     uint64_t added_bytes = 0;
     std::vector<std::string> sample_keys;
     std::set<ValueFileNumber> logged_files;
+    // The file of each staged cell that was adopted, by the hash of its key. `filter` need not match these.
+    std::map<uint64_t, ValueFileNumber> staged_files;
   };
 
   // Returns false if the log has released the file, or another generation has it.

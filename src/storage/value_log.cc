@@ -294,6 +294,13 @@ void ValueLog::release_files(const std::vector<LoggedValueFile>& files) {
   });
 }
 
+std::vector<LoggedValueFile> ValueLog::list_files() const {
+  std::vector<LoggedValueFile> files;
+  files.reserve(files_.size());
+  for (const auto& [number, file] : files_) files.push_back(*file);
+  return files;
+}
+
 Duration ValueLog::get_queue_delay() const {
   Duration delay = write_queue_.get_delay();
   for (const auto& [id, volume] : volumes_) {

@@ -22,6 +22,7 @@ class ValueLog {
 
   // Call periodically. Trims the applied entries whose values are older than the last `retention_bytes`.
   void run_maintenance(uint64_t retention_bytes);
+  [[nodiscard]] std::vector<LoggedValueFile> list_files() const;
   // How long the oldest value has waited for its write to start.
   [[nodiscard]] Duration get_queue_delay() const;
   // Returns a blocking task that waits for running work. Close the session first.

@@ -1,6 +1,7 @@
 // Staged values, which the log and the cells store once.
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include "storage/log_format.h"
 #include "storage/value_spans.h"
@@ -209,6 +210,33 @@ TEST_F(ValueLogTest, DamagedValueRenewsTheUuidAndLosesOnlyItsEntries) {
   EXPECT_EQ(get_store().get_runs(kVolume).size(), 2);
   expect_entries(1, 2);
   expect_entries(5, 6);
+}
+
+TEST_F(ValueLogTest, VerifierFindsADamagedValueThatNoCellHas) {
+  append_values(1, 10);
+  get_store().set_scrub_interval(1s);
+  flip_bit(list_log_files().back(), kValueBytes / 2);
+  EXPECT_THAT(wait_for_failure(), testing::HasSubstr("fails its checksum"));
+}
+
+TEST_F(ValueLogTest, ValueThatIsStagedAndNeverCommittedIsFreed) {
+  put_values(1, 1);
+  wait_for_task([&](Task done) { get_store().append(kVolume, {make_entry(3)}, std::move(done)); });
+  const std::string cell = encode_integer<uint64_t>(0) + generate_bytes(2, kValueBytes);
+  const uint64_t staged_bytes = get_used_bytes();
+  write_cells(kVolume, {{"\xffstaged", cell}}, 3);
+  EXPECT_LT(get_used_bytes(), staged_bytes + (kValueBytes / 2));
+  EXPECT_TRUE(read_cell({kVolume, 0}, "\xffstaged") == cell);
+  write_cells(kVolume, {{"\xffstaged", std::nullopt}}, 3);
+  put_values(3, 30);
+  const auto measure_hole_bytes = [&] {
+    struct stat attributes{};
+    EXPECT_EQ(::stat(find_files(get_disk_path("cells"), ".values").at(0).c_str(), &attributes), 0);
+    return attributes.st_size - (attributes.st_blocks * S_BLKSIZE);
+  };
+  wait_until([&] { return measure_hole_bytes() > std::ssize(cell) * 9 / 10; });
+  expect_cells(1, 1);
+  expect_cells(3, 30);
 }
 
 TEST_F(ValueLogTest, RestartTrimsOnlyTheEntriesOfOverdueFiles) {
