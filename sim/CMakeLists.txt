@@ -7,7 +7,7 @@ target_link_options(twinstore_sim PUBLIC ${wrapper_lines})
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS blocking_process.cc)
 
 foreach(directory cluster replication replication/pacing transaction transaction/partner transaction/snapshot scan feed admission node
-    controller client import upgrade/node upgrade/replication upgrade/transaction)
+    controller client import upgrade/node upgrade/replication upgrade/transaction transaction/staging)
   file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${directory}/*.cc)
   list(APPEND simulated_sources ${sources})
 endforeach()

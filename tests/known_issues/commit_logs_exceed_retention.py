@@ -18,7 +18,7 @@ DURATION_S = 15
 
 def measure_log_bytes(lab: Lab) -> int:
     try:
-        return sum(path.stat().st_size for path in (lab.get_disk_directory("north-01-d01") / "log").iterdir())
+        return sum(path.stat().st_size for path in lab.get_disk_directory("north-01-d01").glob("log*/*"))
     except FileNotFoundError:
         return measure_log_bytes(lab)
 

@@ -251,6 +251,8 @@ TEST_F(StagedValueSalvage, V4LostPeriodCoversARecordWhoseStagedValueLiesInTheGap
   v1::CommitRequest request = make_put("photo", "north/photo", std::string(100'000, 'a'));
   add_put(request, "north/small", "small");
   add_put(request, "south/small", "small");
+  coordinator = 1;
+  while (coordinator == get_owner(1) || coordinator == get_owner(2)) ++coordinator;
   const PendingCommit pending = start_commit(request, coordinator, 60s);
   run_for(1s);
   drop_selected_messages(
@@ -262,6 +264,7 @@ TEST_F(StagedValueSalvage, V4LostPeriodCoversARecordWhoseStagedValueLiesInTheGap
   run_for(5s);
   ASSERT_TRUE(commit_at(coordinator, make_insert("later", "north/y")));
   run_for(1s);
+  ASSERT_FALSE(pending->has_value());
   get_network().remove_fault(locks);
   const Timestamp version = wait_for_commit(pending).value().version();
   destroy_north_and_accept_the_loss();
