@@ -52,6 +52,15 @@ bool has_working_storage(const ClusterMap& map, const ClusterView& view, SiteId 
   });
 }
 
+// False if all its disks have reported their own failure, which no link explains.
+bool is_unreachable(const ClusterMap& map, const ClusterView& view, SiteId site) {
+  return !has_working_storage(map, view, site) &&
+         std::ranges::any_of(map.get_disks(), [&](const auto& entry) {
+           return map.get_disk_site(entry.first) == site &&
+                  view.disks[entry.first].condition != DiskCondition::kFailed;
+         });
+}
+
 bool is_catching_up(const ClusterMap& map, SiteId site) {
   return std::ranges::any_of(map.get_volumes(), [&](const auto& entry) {
     return std::ranges::any_of(entry.second.config().members(), [&](const wire::Member& member) {
@@ -214,8 +223,7 @@ void SiteMonitor::update_suspension(const ClusterMap& map, const ReportTable& re
       // A queue that delays the heartbeats ends as a cut. The idle link would then let the site back in at
       // once.
       const Blame* lasting = find_lasting_blame(site, now);
-      if (lasting != nullptr && lasting->cause == Suspension::CAUSE_LINK &&
-          !has_working_storage(map, view, site))
+      if (lasting != nullptr && lasting->cause == Suspension::CAUSE_LINK && is_unreachable(map, view, site))
         suspend_site(map, site, *lasting, view);
     }
     return;

@@ -14,6 +14,9 @@ namespace twinstore {
 void VolumeState::apply(std::string_view command, CellBuffer& cells) {
   // Reused, so that its buffers are allocated once per entry.
   wire::Commit parsed;
+  const Timestamp previous_timestamp = max_timestamp_;
+  // Entries are lost whole, so the first new bound holds for all earlier ones.
+  std::optional<Timestamp> first_bound;
   visit_commands(command, [&](CommandKind kind, std::string_view message) {
     if (kind == CommandKind::kAppliedRecords || kind == CommandKind::kValueTable) return;
     if (kind == CommandKind::kStagedValue) {
@@ -34,7 +37,9 @@ void VolumeState::apply(std::string_view command, CellBuffer& cells) {
       TWINSTORE_CHECK(parsed.ParseFromArray(message.data(), static_cast<int>(message.size())));
       apply_commit(parsed, cells);
     }
+    if (!first_bound && max_earlier_timestamp_ > previous_timestamp) first_bound = max_earlier_timestamp_;
   });
+  max_earlier_timestamp_ = first_bound.value_or(max_earlier_timestamp_);
 }
 
 void VolumeState::apply_commit(const wire::Commit& commit, CellBuffer& cells) {

@@ -97,6 +97,16 @@ TEST_F(SiteMonitorTest, SlowLinkSuspendsTheSiteThatWouldLoseACut) {
   EXPECT_EQ(get_suspension().site(), 1 - get_map().get_settings().preferred_site());
 }
 
+TEST_F(SiteMonitorTest, DisksThatFailAfterALinkBacklogAreNotBlamedOnTheLink) {
+  ASSERT_EQ(get_cause_after({.link_backlog = 500ms, .late_percent = 0}), Suspension::CAUSE_UNSPECIFIED);
+  const SiteId site = 1 - get_map().get_settings().preferred_site();
+  for (const auto& [id, disk] : get_map().get_disks()) {
+    if (get_map().get_disk_site(id) == site) cluster->disks[id].set_is_failed(true);
+  }
+  EXPECT_EQ(get_cause_after({}), Suspension::CAUSE_UNSPECIFIED);
+  EXPECT_EQ(std::ranges::count(cluster->get_status().findings(), "SITE_DOWN", &v1::HealthFinding::code), 1);
+}
+
 TEST_F(SiteMonitorTest, SiteIsNotSuspendedWhileTheOtherLacksCopies) {
   cluster->is_resync_enabled = false;
   for (const NodeId node : {5, 6, 7, 8}) cluster->restart_node(node);

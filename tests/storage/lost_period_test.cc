@@ -1,4 +1,5 @@
 #include "tests/storage/store_fixture.h"
+#include "transaction/command_codec.h"
 #include "transaction/volume_state.h"
 
 namespace twinstore {
@@ -23,6 +24,22 @@ TEST_F(LostPeriodTest, EntryWithoutOffsetsBoundsNoLostPeriod) {
   EXPECT_EQ(state.get_max_earlier_version(), 0);
   apply_commit(30, 5);
   EXPECT_EQ(state.get_min_later_version(), 25);
+  EXPECT_EQ(state.get_max_earlier_version(), 30);
+}
+
+TEST_F(LostPeriodTest, FirstCommitOfAnEntryEndsTheLostPeriod) {
+  reopen_disk();
+  CellBuffer cells(loop_, get_store(), {.volume = 1});
+  std::string commands;
+  for (const Timestamp timestamp : {30, 40}) {
+    wire::Commit commit;
+    commit.set_timestamp(timestamp);
+    commit.set_later_commit_offset(1);
+    append_command(commands, CommandKind::kCommit, commit);
+  }
+  VolumeState state;
+  state.apply(commands, cells);
+  EXPECT_EQ(state.get_max_version(), 40);
   EXPECT_EQ(state.get_max_earlier_version(), 30);
 }
 
