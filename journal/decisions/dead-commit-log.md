@@ -71,4 +71,4 @@ Of 5,250 seeds over six versions of the code, none gave a wrong answer, and four
 |---|---|
 | 4506390, 4512529 | The final read of hundreds of keys got busy replies from a slow simulated disk. |
 | 4512265 | Status kept reporting `QUORUM_PINNED`. |
-| 4512227 | A backup that read a few outcomes per request lost its snapshot and did not end. The cause was not found. |
+| 4512227 | A backup that read a few outcomes per request lost its snapshot and did not end. Its page needed longer than the timeout, and each busy reply discarded the records read so far and renewed no lease. Such a page is now returned early. |

@@ -27,6 +27,9 @@ constexpr Duration kMaxReportStaleness = 5min;
 // Heartbeats spread a jump of the clocks within this time. A node that has missed them jumps when it receives
 // the snapshot's timestamp.
 constexpr Duration kClockSettlingPeriod = 250ms;
+// A page that is not full after this share of its timeout is returned with the records that it has. A refusal
+// would discard them, and so would each resend, until the snapshot's lease has expired.
+constexpr int kPageFillTimePercent = 75;
 
 // Otherwise the first read opens the owner snapshot.
 bool needs_two_rounds(const ScanPlan& plan) { return plan.volumes.size() > 1 || plan.partition_count != 0; }
@@ -55,6 +58,8 @@ void ScanCoordinator::scan(RequestContext request, const v1::ScanRequest& body,
   auto& [id, scan] = *entry;
   scan.plan = std::move(*plan);
   scan.request = request;
+  const Time now = context_.runtime.now();
+  scan.truncation_time = now + (request.deadline - now) * kPageFillTimePercent / 100;
   scan.done = std::move(done);
   scan.has_restarted = false;
   if (scan.plan.position) {
@@ -66,7 +71,7 @@ void ScanCoordinator::scan(RequestContext request, const v1::ScanRequest& body,
     if (share_recent_snapshot(id, scan)) return;
     const bool is_on_owners = !scan.plan.needs_replicas || !can_log_snapshot(scan.plan);
     if (scan.plan.volumes.size() > 1 && is_on_owners) {
-      scan.queue_timeout_time = (context_.runtime.now() + request.deadline) / 2;
+      scan.queue_timeout_time = (now + request.deadline) / 2;
       return start_queued_scans();
     }
     open_snapshot(id, scan, is_on_owners);
@@ -139,6 +144,11 @@ bool ScanCoordinator::can_log_snapshot(const ScanPlan& plan) const {
 bool ScanCoordinator::is_long(const Scan& scan) const {
   return (scan.request.priority != WorkClass::kCounter || scan.plan.limit >= kDefaultScanLimit) &&
          can_log_snapshot(scan.plan);
+}
+
+// A first page on the owners that does not end a long scan is read again from a replicated snapshot.
+bool ScanCoordinator::can_truncate_page(const Scan& scan) {
+  return scan.done && scan.cursor && !scan.is_verifying && (scan.plan.position || !scan.is_on_owners);
 }
 
 bool ScanCoordinator::can_restart(const Scan& scan) const {
@@ -540,6 +550,7 @@ void ScanCoordinator::tick() {
     if (scan.opener) scan.opener->tick();
     if (scan.owner_opener) scan.owner_opener->tick();
     if (scan.cursor) scan.cursor->tick();
+    if (now >= scan.truncation_time && can_truncate_page(scan)) scan.cursor->truncate_page();
     advance(entry);
   }
   start_queued_scans();

@@ -42,6 +42,8 @@ class ScanCoordinator {
     // Set while a page is requested.
     Completion<v1::ScanResponse> done;
     RequestContext request;
+    // From then on, the requested page may have fewer records than its limit.
+    Time truncation_time{};
     std::unique_ptr<SnapshotOpener> opener;
     std::unique_ptr<OwnerSnapshotOpener> owner_opener;
     std::unique_ptr<ScanCursor> cursor;
@@ -82,6 +84,7 @@ class ScanCoordinator {
   [[nodiscard]] bool can_log_snapshot(const ScanPlan& plan) const;
   // Whether pages after the first need a replicated snapshot, and the volumes can log one.
   [[nodiscard]] bool is_long(const Scan& scan) const;
+  [[nodiscard]] static bool can_truncate_page(const Scan& scan);
   [[nodiscard]] bool can_restart(const Scan& scan) const;
   [[nodiscard]] bool has_unconfirmed_map() const;
   [[nodiscard]] Result<> check_volumes_exist(const ScanPlan& plan) const;

@@ -80,6 +80,16 @@ void ScanCursor::fill_page() {
   }
 }
 
+std::string ScanCursor::get_next_key() const {
+  std::string_view next_key = heads_.empty() ? end_key_ : heads_.begin()->first;
+  // A truncated page may end while sources are starved.
+  for (const Source& source : sources_) {
+    if (source.items.empty() && !source.next_key.empty())
+      next_key = std::min<std::string_view>(next_key, source.next_key);
+  }
+  return next_key == end_key_ ? std::string() : std::string(next_key);
+}
+
 bool ScanCursor::reserve_memory() {
   if (status_) status_ = memory_.try_resize(item_bytes_ + page_bytes_);
   return status_.has_value();

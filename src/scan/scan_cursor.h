@@ -21,6 +21,8 @@ class ScanCursor {
              std::optional<uint64_t> owner_instance, const ScanPlan& plan);
 
   void start_page(uint32_t limit, WorkClass priority);
+  // Adds no further record to the page, unless it is empty.
+  void truncate_page() { is_page_full_ |= !page_.records().empty(); }
   void handle_reply(NodeId sender, wire::ScanReadReply& reply);
   void handle_owner_reply(wire::OwnerScanReply& reply);
   void tick();
@@ -30,9 +32,7 @@ class ScanCursor {
   v1::ScanResponse take_page() { return std::exchange(page_, {}); }
   [[nodiscard]] std::optional<uint64_t> get_owner_instance() const { return owner_instance_; }
   // After a complete page: where the next one starts; empty at the end of the range.
-  [[nodiscard]] std::string get_next_key() const {
-    return heads_.empty() ? std::string() : std::string(heads_.begin()->first);
-  }
+  [[nodiscard]] std::string get_next_key() const;
 
  private:
   struct Item {

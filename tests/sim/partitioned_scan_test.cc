@@ -271,5 +271,40 @@ TEST_F(PartitionedScanTest, PartitionCountIsBounded) {
   EXPECT_EQ(scan_page(opened.partition_tokens(0), 2).error().code, ErrorCode::kInvalidArgument);
 }
 
+using SlowScanTest = ScenarioTest;
+
+TEST_F(SlowScanTest, PageThatCannotBeFilledWithinItsTimeoutIsTruncated) {
+  // Each read returns one record, so a full page takes about 7 s.
+  start_cluster(1, {.background_read_delay = 100ms, .max_page_bytes = 1});
+  std::vector<std::string> keys;
+  for (const char* keyspace : {"north", "south", "state"}) {
+    for (int index = 10; index < 35; ++index) keys.push_back(fmt::format("{}/{}", keyspace, index));
+  }
+  ASSERT_TRUE(is_committed(wait_for_commit(start_commit(make_increments("all", keys), 1))));
+  // The checkpoints move the records from memory to the disks.
+  run_for(5s);
+  v1::ScanRequest request;
+  // Each page goes to a new client, so some of them continue from the token alone.
+  SiteId site = kNorth;
+  const auto scan_page = [&] {
+    site = 1 - site;
+    return get_scenario().wait_for_call<v1::ScanResponse>([&](auto done) {
+      get_cluster().add_client(site).scan(request, {.priority = WorkClass::kBatch, .timeout = 2s},
+                                          std::move(done));
+    });
+  };
+  request.set_partition_count(1);
+  request.set_page_token(scan_page().value().partition_tokens(0));
+  request.clear_partition_count();
+  std::vector<std::string> scanned_keys;
+  while (!request.page_token().empty()) {
+    const Result<v1::ScanResponse> page = scan_page();
+    ASSERT_TRUE(page) << page.error().message;
+    for (const v1::Record& record : page->records()) scanned_keys.push_back(record.key());
+    request.set_page_token(page->next_page_token());
+  }
+  EXPECT_EQ(scanned_keys, keys);
+}
+
 }  // namespace
 }  // namespace twinstore::sim
