@@ -171,5 +171,101 @@ TEST_F(PartnerCommit, P4FloorCountsARecordThatThePartnerHasNotCommitted) {
   EXPECT_EQ(read_value().integer(), 5);
 }
 
+enum class Fault : uint8_t {
+  kVolumeOwnerDisks,
+  kLogDisks,
+  kExcludedLog,
+  kPartnerPower,
+  kNorthPower,
+  kSouthPower,
+  kLinkCut,
+  kRestartOfAllNodes
+};
+
+// The entry node has replied and decided its site's volumes, but the partner has not committed the record.
+class ObservedCommit : public CommitLogTest, public testing::WithParamInterface<Fault> {
+ protected:
+  static constexpr NodeId kEntryNode = 1;
+  static constexpr NodeId kPartner = 5;
+
+  void SetUp() override {
+    start_cluster({.nodes_per_site = 4,
+                   .disks_per_node = 3,
+                   .groups_per_site = 4,
+                   .keyspaces = {{"north", kNorth, 2}, {"south", kSouth, 2}},
+                   .scrub_interval = 24h});
+    run_for(1s);
+    log_ = get_commit_log(kPartner);
+  }
+
+  void fail_volume_owners() {
+    for (const auto& [id, volume] : get_cluster().get_map().get_volumes())
+      get_cluster().get_disk(volume.config().owner()).fail();
+  }
+
+  void inject_fault(Fault fault) {
+    switch (fault) {
+      case Fault::kVolumeOwnerDisks:
+        return fail_volume_owners();
+      case Fault::kLogDisks:
+        for (const wire::Member& member : get_volume(log_).config().members())
+          get_cluster().get_disk(member.disk()).fail();
+        return;
+      case Fault::kExcludedLog:
+        drop_selected_messages(
+            [log = log_](const Message& message) { return message.append().volume() == log; });
+        restart({kPartner});
+        run_for(4s);
+        return fail_volume_owners();
+      case Fault::kPartnerPower:
+        return cut_power({kPartner});
+      case Fault::kNorthPower:
+        return cut_power(get_cluster().list_peers(kNorth));
+      case Fault::kSouthPower:
+        return cut_power(get_cluster().list_peers(kSouth));
+      case Fault::kLinkCut:
+        return void(cut(get_cluster().list_peers(kNorth), get_cluster().list_peers(kSouth)));
+      case Fault::kRestartOfAllNodes:
+        return restart(get_cluster().list_nodes());
+    }
+  }
+
+  VolumeId log_ = 0;
+};
+
+TEST_P(ObservedCommit, IsAppliedOnceAfterTheFault) {
+  const FaultId acks =
+      drop_selected_messages([log = log_, epoch = get_volume(log_).config().epoch()](const Message& message) {
+        const wire::AppendAck& ack = message.append_ack();
+        return ack.volume() == log && ack.epoch() == epoch && !ack.is_for_observer();
+      });
+  const std::vector<std::string> counter_keys = {"north/a", "north/b", "south/a", "south/b"};
+  const std::string photo(100'000, 'p');
+  v1::CommitRequest request = make_increments("observed", counter_keys);
+  for (const char* key : {"north/photo", "south/photo"}) add_put(request, key, photo);
+  const auto result_count = count_messages(&Message::has_commit_result);
+  ASSERT_EQ(wait_for_commit(start_commit(request, kEntryNode)).value().durability(),
+            v1::DURABILITY_TWO_SITES);
+  ASSERT_EQ(*result_count, 0);
+  wait_for_volume_logs();
+  inject_fault(GetParam());
+  run_for(2s);
+  // A read may wait for the log, but must not miss the commit.
+  for (const std::string& key : counter_keys) {
+    const Result<v1::Record> record = get_scenario().get(key, 500ms);
+    EXPECT_TRUE(!record || record->value().integer() == 5) << key;
+  }
+  get_network().remove_fault(acks);
+  get_scenario().require_recovery();
+  EXPECT_TRUE(is_committed(get_scenario().commit(request)));
+  for (const std::string& key : counter_keys) EXPECT_EQ(read_value(key).integer(), 5) << key;
+  for (const char* key : {"north/photo", "south/photo"}) EXPECT_TRUE(read_value(key).text() == photo) << key;
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, ObservedCommit,
+                         testing::Values(Fault::kVolumeOwnerDisks, Fault::kLogDisks, Fault::kExcludedLog,
+                                         Fault::kPartnerPower, Fault::kNorthPower, Fault::kSouthPower,
+                                         Fault::kLinkCut, Fault::kRestartOfAllNodes));
+
 }  // namespace
 }  // namespace twinstore::sim
