@@ -1,9 +1,13 @@
 #include "sim/controller_operator.h"
 
+#include "common/connect_protocol.h"
+
 namespace twinstore::sim {
 namespace {
 
 constexpr Duration kMaxThinkTime = 1s;
+// A request whose outcome is unknown may take effect this much later.
+constexpr Duration kMaxRequestDelay = 10s;
 
 }  // namespace
 
@@ -62,6 +66,8 @@ void ControllerOperator::send_request(const char* method, const google::protobuf
   client_.call_admin<v1::ChangeResponse>(
       method, request, {}, lifetime_.bind([this, method](const Result<v1::ChangeResponse>& response) {
         is_calling_ = false;
+        if (!response && is_outcome_unknown(response.error()))
+          settle_time_ = scenario_.get_world().now() + kMaxRequestDelay;
         scenario_.get_world().trace("{}: {}", method,
                                     response ? response->description() : response.error().message);
       }));
@@ -71,7 +77,7 @@ void ControllerOperator::finish_changes() {
   is_stopped_ = true;
   const ClusterMap& map = scenario_.get_cluster().get_map();
   const auto try_to_unpin = [&] {
-    if (is_calling_) return false;
+    if (is_calling_ || scenario_.get_world().now() < settle_time_) return false;
     v1::SetQuorumPinnedRequest request;
     request.set_site(map.get_settings().site_names(static_cast<int>(map.get_settings().quorum_pin().site())));
     // This revision also voids every earlier change whose commit is still in transit.

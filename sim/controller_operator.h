@@ -25,6 +25,7 @@ class ControllerOperator {
   Scenario& scenario_;
   Client& client_;
   bool is_calling_ = false;
+  Time settle_time_{};
   bool is_stopped_ = false;
   Lifetime lifetime_;
 };

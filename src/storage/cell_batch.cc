@@ -14,7 +14,7 @@ Result<std::shared_ptr<const SortedRun>> CellBatch::build_run(const CellList& ce
     byte_count += write->key.size() + (value_bytes < kMinLargeValueBytes ? value_bytes : 0);
   }
 
-  const auto run = std::make_shared<SortedRun>(context_.run_bytes, writes.size(), byte_count);
+  auto run = std::make_shared<SortedRun>(context_.run_bytes, writes.size(), byte_count);
   const bool has_values = values_.has_values(space_);
   std::vector<std::pair<std::string_view, CellValue>> index_rows;
   for (const CellList::Write* write : writes) {

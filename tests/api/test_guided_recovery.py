@@ -256,7 +256,7 @@ class LostVolumeTest(RecoveryTestCase):
 
 
 class LostCommitLogTest(RecoveryTestCase):
-    lab_options = "--nodes-per-site 4 --disks-per-node 3 --volumes 1 --copies-per-site 1 --disk-mode modelled"
+    lab_options = "--nodes-per-site 6 --disks-per-node 2 --volumes 1 --copies-per-site 1 --disk-mode modelled"
 
     def write_node_config(self, node_name: str) -> Path:
         """Returns a client.json that lists only that node."""
@@ -270,7 +270,10 @@ class LostCommitLogTest(RecoveryTestCase):
         expected = self.write_records("before")
         status = self.wait_until_healthy()
         volume_disks = set().union(*map(list_disks, status["volumes"]))
-        log = next(log for log in status["commitLogs"] if not list_disks(log) & volume_disks)
+        disk_nodes = {disk["name"]: disk["node"] for disk in status["disks"]}
+        owner_nodes = {disk_nodes[volume["ownerDisk"]] for volume in status["volumes"]}
+        other_disks = {disk for disk, node in disk_nodes.items() if node not in owner_nodes} - volume_disks
+        log = next(log for log in status["commitLogs"] if list_disks(log) <= other_disks)
         disks = sorted(list_disks(log))
         node_config = self.write_node_config(log["homeNode"])
         # Every disk must stop before a replacement can copy the log from it.
@@ -283,12 +286,16 @@ class LostCommitLogTest(RecoveryTestCase):
         self.run_program("bash", "-c", script, exit_code=3)
         self.inject_faults("fail", f"disk:{log['ownerDisk']}")
         self.wait_for_disk_state(log["ownerDisk"], "FAILED")
+        # The log would otherwise recover from the memory of its nodes.
+        nodes = [f"node:{disk_nodes[disk]}" for disk in disks]
+        self.inject_faults("kill", *nodes)
+        self.inject_faults("start", *nodes)
         self.inject_faults("resume", *CONTROLLERS)
 
         status = self.wait_for_status(
             lambda status: (
                 has_finding(status, "RECORDS_LOCKED")
-                and status["commitLogSummary"]["healthyCount"] == 7
+                and status["commitLogSummary"]["healthyCount"] == 11
                 and status["commitLogSummary"]["unavailableCount"] == 1
                 and has_finding(status, "RECOVERY_WAITING")
             )
@@ -297,12 +304,14 @@ class LostCommitLogTest(RecoveryTestCase):
         self.assertEqual(status["health"], "HEALTH_CRITICAL")
         self.assertEqual(status["counters"]["state"], "SERVICE_STATE_PARTIAL")
         self.assertFalse(status["isFailoverReady"])
-        self.assertEqual({volume["survivableFailureCount"] for volume in status["volumes"]}, {0})
+        # The other volumes exclude the log. Volume 3 has a vote in doubt, and cannot fail over.
+        self.assertEqual(status["volumes"][2]["survivableFailureCount"], 0)
+        self.wait_for_status(lambda status: [row["survivableFailureCount"] for row in status["volumes"]] == [1, 1, 0])
         self.assertEqual(status["summary"]["healthyCount"], 3)
         self.assertIn(log["id"], next(disk for disk in status["disks"] if disk["name"] == disks[0])["commitLogs"])
         self.assertEqual(get_finding(status, "RECOVERY_WAITING")["names"], disks)
         self.assertRegex(
-            self.run_command("volume show 3"), f"(?s)hold locks.*until these commit logs serve: {log['id']}"
+            self.run_command("volume show 3"), f"(?s)hold locks.*waits for these commit logs: {log['id']}"
         )
         self.assertRegex(self.run_command(f"volume show {log['id']}"), f"{log['homeNode']} +critical .*{disks[0]}")
         self.assertIn(
