@@ -82,7 +82,6 @@ void Disk::heal() {
   hang_start_time_.reset();
   extra_latency_ = {};
   bytes_per_second_.reset();
-  options_.read_service_time = {};
   if (store_ != nullptr) store_->resume_blocked_io();
 }
 

@@ -2,6 +2,7 @@
 
 #include "lab/check/checker.h"
 #include "sim/requests.h"
+#include "sim/simulated_store.h"
 
 namespace twinstore::sim {
 namespace {
@@ -120,6 +121,8 @@ void Scenario::advance_epochs(Epoch epoch_count) {
 
 void Scenario::heal_cluster() {
   cluster_.heal();
+  // Only here, so that the end of another fault leaves a disk's reads serial.
+  for (Disk& disk : cluster_.get_disks()) SimulatedStore::end_serial_reads(disk);
   if (!operator_) operator_.emplace(cluster_);
 }
 

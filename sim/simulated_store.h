@@ -14,6 +14,9 @@ class SimulatedStore final : public DiskStore {
   explicit SimulatedStore(Disk& disk);
   ~SimulatedStore() override;
 
+  // Clears DiskOptions::read_service_time, for the open store of `disk` and all later ones.
+  static void end_serial_reads(Disk& disk) { disk.options_.read_service_time = {}; }
+
   [[nodiscard]] bool has_failed() const { return error_.has_value(); }
   [[nodiscard]] CellTable& get_visible_cells() { return visible_cells_; }
   void fail(const char* error);
