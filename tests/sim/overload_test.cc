@@ -6,7 +6,7 @@
 namespace twinstore::sim {
 namespace {
 
-enum class Bottleneck : uint8_t { kCpus, kOneCpu, kLink, kDisks, kHotKey };
+enum class Bottleneck : uint8_t { kCpus, kOneCpu, kLink, kDisks, kHotKey, kSlowNode };
 
 struct Surge {
   Bottleneck bottleneck = Bottleneck::kCpus;
@@ -17,7 +17,7 @@ struct Surge {
 };
 
 std::string format_surge(const testing::TestParamInfo<Surge>& info) {
-  constexpr std::array kNames = {"Cpus", "OneCpu", "Link", "Disks", "HotKey"};
+  constexpr std::array kNames = {"Cpus", "OneCpu", "Link", "Disks", "HotKey", "SlowNode"};
   const Surge& surge = info.param;
   return fmt::format("{}Of{}NodesAt{}x{}", kNames.at(static_cast<size_t>(surge.bottleneck)),
                      2 * surge.nodes_per_site, surge.load, surge.has_retry_storm ? "InStorm" : "");
@@ -39,6 +39,9 @@ class LimitedCluster {
     for (Disk& disk : cluster.get_disks()) {
       if (surge.bottleneck == Bottleneck::kDisks) disk.limit_throughput(3'000'000);
     }
+    if (surge.bottleneck == Bottleneck::kSlowNode)
+      cluster.get_machine(1).set_cpu_costs(
+          {2 * kCpuCosts.message, 2 * kCpuCosts.request, 2 * kCpuCosts.kibibyte});
     scenario.get_world().run_for(1s);
   }
 
@@ -55,7 +58,8 @@ class LimitedCluster {
                            .scrub_interval = 24h,
                            .network = {.link_buffer = 100ms}};
     for (KeyspaceSpec& keyspace : options.keyspaces) keyspace.volume_count = 2 * surge.nodes_per_site;
-    if (surge.bottleneck == Bottleneck::kCpus) options.cpu = kCpuCosts;
+    if (surge.bottleneck == Bottleneck::kCpus || surge.bottleneck == Bottleneck::kSlowNode)
+      options.cpu = kCpuCosts;
     // One node receives every request, and is faster, so that the capacity is about the same.
     if (surge.bottleneck == Bottleneck::kOneCpu) {
       options.keyspaces = {{"north", kNorth, 1}};
@@ -72,12 +76,25 @@ double measure_capacity(const Surge& surge) {
   return LimitedCluster(surge, AdmissionLaw::kOff).load.measure_capacity(client_count, 3s);
 }
 
-using SurgeTest = testing::TestWithParam<Surge>;
+constexpr double kMinGoodputShare = 0.9;
+constexpr double kMaxTimeoutShare = 0.001;
 
-TEST_P(SurgeTest, GoodputStaysAtTheCapacityAndEveryTransactionIsAnswered) {
-  const double capacity = measure_capacity(GetParam());
-  const double rate = GetParam().load * capacity;
-  LimitedCluster cluster(GetParam(), AdmissionLaw::kWindow);
+struct SurgeResult {
+  // Of the capacity. Work that fills the windows in the first second counts in the next.
+  double first_goodput_share = 0;
+  // The lowest of the later phases.
+  double goodput_share = std::numeric_limits<double>::infinity();
+  // Of the started transactions, the highest of all phases.
+  double timeout_share = 0;
+  // At half of the capacity, from 2 s after the surge.
+  int later_failure_count = 0;
+};
+
+// Also checks the history.
+SurgeResult run_surge(const Surge& surge) {
+  const double capacity = measure_capacity(surge);
+  const double rate = surge.load * capacity;
+  LimitedCluster cluster(surge, AdmissionLaw::kWindow);
   cluster.load.run_phase({capacity / 2}, 2s);
   const std::array phases = {&cluster.load.run_phase({rate}, 1s), &cluster.load.run_phase({rate}, 2s),
                              &cluster.load.run_phase({rate}, 3s)};
@@ -85,40 +102,94 @@ TEST_P(SurgeTest, GoodputStaysAtTheCapacityAndEveryTransactionIsAnswered) {
   const CounterLoad::Phase& recovered = cluster.load.run_phase({capacity / 2}, 1s);
   cluster.scenario.get_world().run_for(3s);
 
-  // The one busy node also makes all refusals, each of which costs it a fiftieth of a transaction.
-  const bool has_many_refusals = GetParam().load > 2 || GetParam().has_retry_storm;
-  const double min_goodput = GetParam().bottleneck == Bottleneck::kOneCpu && has_many_refusals ? 0.7 : 0.9;
+  SurgeResult result;
   for (const CounterLoad::Phase* phase : phases) {
     const CounterLoad::Counts& counts = phase->transactions;
     fmt::print("goodput {:.0f} of {:.0f} tx/s, {} of {} timed out\n", counts.goodput_per_second, capacity,
                counts.timed_out_count, counts.started_count);
-    // Work that fills the windows in the first second counts in the next.
-    EXPECT_GE(counts.goodput_per_second, (phase == phases.front() ? 0.7 : min_goodput) * capacity);
-    EXPECT_LT(1000 * counts.timed_out_count, counts.started_count);
+    const double goodput_share = counts.goodput_per_second / capacity;
+    if (phase == phases.front()) {
+      result.first_goodput_share = goodput_share;
+    } else {
+      result.goodput_share = std::min(result.goodput_share, goodput_share);
+    }
+    result.timeout_share =
+        std::max(result.timeout_share, static_cast<double>(counts.timed_out_count) / counts.started_count);
     EXPECT_EQ(counts.succeeded_count + counts.refused_count + counts.timed_out_count, counts.started_count);
   }
-  EXPECT_EQ(recovered.transactions.count_failures(), 0);
+  result.later_failure_count = recovered.transactions.count_failures();
   cluster.scenario.get_cluster().get_network().set_link_rate(NetworkOptions().link_bytes_per_second);
   cluster.scenario.require_valid_history();
   EXPECT_EQ(cluster.scenario.get_world().get_violation(), std::nullopt);
+  return result;
 }
 
+using SurgeTest = testing::TestWithParam<Surge>;
+
+TEST_P(SurgeTest, GoodputStaysAtTheCapacityAndEveryTransactionIsAnswered) {
+  const SurgeResult result = run_surge(GetParam());
+  EXPECT_GE(result.first_goodput_share, 0.7);
+  EXPECT_GE(result.goodput_share, kMinGoodputShare);
+  EXPECT_LT(result.timeout_share, kMaxTimeoutShare);
+  EXPECT_EQ(result.later_failure_count, 0);
+}
+
+// The other combinations of these parameters are known issues, below.
 std::vector<Surge> list_surges() {
-  std::vector<Surge> surges;
+  std::vector<Surge> surges = {{.bottleneck = Bottleneck::kOneCpu, .nodes_per_site = 2, .load = 2}};
   for (const Bottleneck bottleneck :
-       {Bottleneck::kCpus, Bottleneck::kOneCpu, Bottleneck::kLink, Bottleneck::kDisks, Bottleneck::kHotKey}) {
+       {Bottleneck::kCpus, Bottleneck::kLink, Bottleneck::kDisks, Bottleneck::kHotKey}) {
     surges.push_back({.bottleneck = bottleneck, .nodes_per_site = 2, .load = 2});
     surges.push_back({.bottleneck = bottleneck, .load = 5});
-    // A storm at 5x would spend a sixth of the CPUs on refusals.
-    surges.push_back({.bottleneck = bottleneck,
-                      .load = bottleneck <= Bottleneck::kOneCpu ? 2 : 5,
-                      .has_retry_storm = true});
+    surges.push_back(
+        {.bottleneck = bottleneck, .load = bottleneck == Bottleneck::kCpus ? 2 : 5, .has_retry_storm = true});
   }
   surges.push_back({.bottleneck = Bottleneck::kLink, .nodes_per_site = 8, .load = 3});
   return surges;
 }
 
 INSTANTIATE_TEST_SUITE_P(Sweep, SurgeTest, testing::ValuesIn(list_surges()), format_surge);
+
+// Known issue U9: refusals use the CPUs that are the bottleneck.
+using SurgeKnownIssueTest = testing::TestWithParam<Surge>;
+
+TEST_P(SurgeKnownIssueTest, GoodputIsExpectedToFallBelowTheCapacity) {
+  const SurgeResult result = run_surge(GetParam());
+  EXPECT_GE(result.first_goodput_share, 0.7);
+  EXPECT_GE(result.goodput_share, 0.7);
+  EXPECT_LT(result.timeout_share, kMaxTimeoutShare);
+  EXPECT_EQ(result.later_failure_count, 0);
+  ASSERT_LT(result.goodput_share, kMinGoodputShare) << "the bug is fixed: move the case to list_surges()";
+  GTEST_SKIP() << "expected failure: refusals take over a tenth of the capacity";
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Sweep, SurgeKnownIssueTest,
+    testing::Values(Surge{.bottleneck = Bottleneck::kOneCpu, .load = 5},
+                    Surge{.bottleneck = Bottleneck::kOneCpu, .load = 2, .has_retry_storm = true},
+                    Surge{.bottleneck = Bottleneck::kCpus, .load = 5, .has_retry_storm = true}),
+    format_surge);
+
+// Known issue U9. With four attempts for each refused call, refusals take most of the one CPU.
+TEST(OverloadTest, StormAt5xIsExpectedToCollapseTheGoodputOfOneCpu) {
+  const SurgeResult result = run_surge({.bottleneck = Bottleneck::kOneCpu, .has_retry_storm = true});
+  EXPECT_GE(result.goodput_share, 0.15);
+  EXPECT_LT(result.timeout_share, kMaxTimeoutShare);
+  EXPECT_EQ(result.later_failure_count, 0);
+  ASSERT_LT(result.goodput_share, 0.7) << "goodput has risen: move the case to SurgeKnownIssueTest";
+  GTEST_SKIP() << "expected failure: refusals take most of the capacity";
+}
+
+// Known issue F4: the backlog of a node with twice the others' costs is replication, which no window sees.
+TEST(OverloadTest, SlowNodeIsExpectedToCauseTimeouts) {
+  const SurgeResult result = run_surge({.bottleneck = Bottleneck::kSlowNode});
+  EXPECT_GE(result.first_goodput_share, 0.7);
+  EXPECT_GE(result.goodput_share, kMinGoodputShare);
+  EXPECT_LT(result.timeout_share, 0.05);
+  ASSERT_TRUE(result.timeout_share >= kMaxTimeoutShare || result.later_failure_count > 0)
+      << "the bug is fixed: move the case to list_surges()";
+  GTEST_SKIP() << "expected failure: transactions time out behind the slow node's backlog";
+}
 
 TEST(OverloadTest, GoodputCollapsesWithoutAdmissionControl) {
   const double capacity = measure_capacity({});
