@@ -20,10 +20,10 @@ class LastDomainTest : public ScenarioTest {
     run_for(3s);
   }
 
-  void replace_last_disk() {
+  // Unless `restarts_node`, its node answers the recovery from memory (L18).
+  void replace_last_disk(bool restarts_node) {
     get_cluster().get_disk(survivor).fail();
-    // Its node would otherwise answer the recovery from memory (L18).
-    restart({survivor});
+    if (restarts_node) restart({survivor});
     run_for(1s);
     for (const DiskId disk : list_other_nodes(survivor)) get_cluster().get_disk(disk).heal();
     run_for(10s);
@@ -116,6 +116,17 @@ class LastDomainWriteTest : public LastDomainTest, public testing::WithParamInte
     return version;
   }
 
+  void expect_single_delivery(bool restarts_last_node) {
+    const Timestamp version = commit_before_the_failure(1s);
+    for (int count = 0; count < 2; ++count) ASSERT_TRUE(read_changes());
+    EXPECT_GE(feed.complete_version, version);
+    EXPECT_EQ(feed.records[kKey].version(), version);
+    EXPECT_EQ(feed.records[kSumKey].value().integer(), 10);
+    restart({coordinator});
+    replace_last_disk(restarts_last_node);
+    check_feed_after_recovery();
+  }
+
   NodeId coordinator = 0;
 };
 
@@ -175,15 +186,10 @@ TEST_P(LastDomainWriteTest, FeedIsCompleteThroughTheLastCommit) {
   check_feed_after_recovery();
 }
 
-TEST_P(LastDomainWriteTest, FeedDeliversARecordOfACommitLogOnce) {
-  const Timestamp version = commit_before_the_failure(1s);
-  for (int count = 0; count < 2; ++count) ASSERT_TRUE(read_changes());
-  EXPECT_GE(feed.complete_version, version);
-  EXPECT_EQ(feed.records[kKey].version(), version);
-  EXPECT_EQ(feed.records[kSumKey].value().integer(), 10);
-  restart({coordinator});
-  replace_last_disk();
-  check_feed_after_recovery();
+TEST_P(LastDomainWriteTest, FeedDeliversARecordOfACommitLogOnce) { expect_single_delivery(true); }
+
+TEST_P(LastDomainWriteTest, L18FeedDeliversARecordOnceAfterARecoveryFromMemory) {
+  expect_single_delivery(false);
 }
 
 TEST_P(LastDomainWriteTest, FeedStartsWithOneDomainLeft) {
@@ -196,12 +202,14 @@ TEST_P(LastDomainWriteTest, FeedStartsWithOneDomainLeft) {
 
 INSTANTIATE_TEST_SUITE_P(Owners, LastDomainWriteTest, testing::Bool());
 
-// The parameter is the seed.
-class LastDomainLoadTest : public LastDomainTest, public testing::WithParamInterface<uint64_t> {};
+// The parameters are the seed, and whether the last disk's node restarts if that disk fails.
+class LastDomainLoadTest : public LastDomainTest,
+                           public testing::WithParamInterface<std::tuple<uint64_t, bool>> {};
 
 // FeedChecker fails on a late, repeated or reordered change, and TearDown() checks the reads.
 TEST_P(LastDomainLoadTest, FeedAndReadsAreRightBeforeAndAfterTheRecovery) {
-  start_four_disks(GetParam());
+  const auto [seed, restarts_last_node] = GetParam();
+  start_four_disks(seed);
   Random& random = get_scenario().get_world().get_random();
   survivor = 1 + random.draw_index(4);
   const std::vector<std::string> keys = {"north/a", "north/b", "south/a", "state/a"};
@@ -241,12 +249,14 @@ TEST_P(LastDomainLoadTest, FeedAndReadsAreRightBeforeAndAfterTheRecovery) {
       run_for(5s);
     }
   }
-  if (random.draw_chance(0.5)) replace_last_disk();
+  // The cases with a restart already cover a last disk that does not fail.
+  if (random.draw_chance(0.5) || !restarts_last_node) replace_last_disk(restarts_last_node);
   read_changes();
   check_feed_after_recovery();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, LastDomainLoadTest, testing::Range<uint64_t>(1, 21));
+INSTANTIATE_TEST_SUITE_P(Seeds, LastDomainLoadTest,
+                         testing::Combine(testing::Range<uint64_t>(1, 21), testing::Bool()));
 
 }  // namespace
 }  // namespace twinstore::sim

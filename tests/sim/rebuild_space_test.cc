@@ -173,10 +173,15 @@ TEST_F(RebuildSpaceTest, LogWithoutRoomStopsOnlyItsOwnVolume) {
                               fmt::format("{:x<{}}", ++write_count_, kOverwriteBytes));
   };
   uint64_t written_bytes = 0;
+  int unreported_refusal_count = 0;
   while (true) {
-    if (!is_committed(overwrite_record(log_volume))) {
+    if (const auto response = overwrite_record(log_volume); !is_committed(response)) {
+      ASSERT_FALSE(response);
+      ASSERT_TRUE(response.error().is_disk_full) << response.error().message;
+      ASSERT_THAT(response.error().message, testing::HasSubstr("no disk has room for more of its log"));
       if (has_finding("VOLUME_LOGS_FULL")) break;
       // The disk may just have trimmed its other logs, which ends both the refusals and the finding.
+      ASSERT_LE(++unreported_refusal_count, 1);
       ASSERT_TRUE(is_committed(overwrite_record(log_volume)));
     }
     written_bytes += kOverwriteBytes;

@@ -344,7 +344,7 @@ TEST_P(UndeliveredRecordTest, SalvageAppliesRecordsThatStayUndeliveredThroughThe
   EXPECT_EQ(read_value("south/01").text(), "undelivered");
 }
 
-// North's commit logs have the state of their snapshots, and never finish them.
+// North's commit logs get their snapshots, which end with their state, and no entry by a fetch.
 TEST_P(UndeliveredRecordTest, SalvageAppliesRecordsThatOnlyASnapshotOfACommitLogHolds) {
   write_keys("before", 0);
   world.run_for(300ms);

@@ -11,12 +11,12 @@ class SingleDomainTest : public ScenarioTest {
   void SetUp() override { start_four_disks(1); }
 
   // Two disks in each site, so that each holds every volume and commit log.
-  void start_four_disks(uint64_t seed) {
+  void start_four_disks(uint64_t seed, CommitLimits commit_limits = {.max_partner_bytes = 0}) {
     start_cluster(ClusterOptions{.seed = seed,
                                  .nodes_per_site = 2,
                                  .groups_per_site = 2,
                                  .copies_per_site = 2,
-                                 .commit_limits = {.max_partner_bytes = 0}});
+                                 .commit_limits = commit_limits});
     former_owner_ = get_owner();
     survivor_ = get_south_member();
   }
@@ -443,26 +443,32 @@ TEST_F(SingleDomainTest, ScanOfSeveralPagesStaysOnTheOwner) {
   EXPECT_GE(record_count, 3);
 }
 
-// The parameter is the seed.
-class SingleDomainLoadTest : public SingleDomainTest, public testing::WithParamInterface<uint64_t> {
+// The parameters are the seed, whether commits have partners, and whether the last disk's node restarts when
+// that disk fails. If it keeps running, it answers the recovery from memory (L18).
+class SingleDomainLoadTest : public SingleDomainTest,
+                             public testing::WithParamInterface<std::tuple<uint64_t, bool, bool>> {
  protected:
-  void SetUp() override { start_four_disks(GetParam()); }
+  void SetUp() override {
+    const auto [seed, has_partners, restarts_last_node] = GetParam();
+    has_partners ? start_four_disks(seed, {}) : start_four_disks(seed);
+  }
 };
 
 // TearDown() checks the history of the workload.
 TEST_P(SingleDomainLoadTest, NoAnswerIsWrongIfTheLastCopyRestartsAndFails) {
-  const auto survivor = static_cast<DiskId>(1 + GetParam() % 4);
+  const auto [seed, has_partners, restarts_last_node] = GetParam();
+  const auto survivor = static_cast<DiskId>(1 + seed % 4);
   start_workload();
   run_for(2s);
   const FaultId fault = drop_messages(Message::kAppend, {survivor});
-  run_for(static_cast<int>(GetParam() % 3) * 40ms);
+  run_for(static_cast<int>(seed % 3) * 40ms);
   fail_other_disks(survivor);
   get_network().remove_fault(fault);
   cut_power({survivor});
   restart({survivor});
   run_for(8s);
   EXPECT_TRUE(is_in_sync(survivor));
-  lose_last_disk(survivor);
+  restarts_last_node ? lose_last_disk(survivor) : get_cluster().get_disk(survivor).fail();
   run_for(1s);
   for (const DiskId disk : list_other_nodes(survivor)) get_cluster().get_disk(disk).heal();
   // If the disks were evicted one by one, the last of them cannot vouch for a volume until the survivor is
@@ -470,7 +476,8 @@ TEST_P(SingleDomainLoadTest, NoAnswerIsWrongIfTheLastCopyRestartsAndFails) {
   run_for(10s);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SingleDomainLoadTest, testing::Range<uint64_t>(1, 13));
+INSTANTIATE_TEST_SUITE_P(Seeds, SingleDomainLoadTest,
+                         testing::Combine(testing::Range<uint64_t>(1, 13), testing::Bool(), testing::Bool()));
 
 }  // namespace
 }  // namespace twinstore::sim
