@@ -243,6 +243,23 @@ TEST_F(RestartTest, MemberIsRestartedAndReplacedDuringALinkCut) {
   }
 }
 
+// South's members last saw North recorded as down, and missed what North and the witness committed next.
+TEST_F(RestartTest, RolledBackWitnessDoesNotResumeWithTheFormerWinner) {
+  commit_next(kWitness, kSouthSite);
+  for (const ControllerIndex index : kAll) {
+    ASSERT_TRUE(wait_until([&] { return get_supervisor(index).make_status().state().has_winner_site(); }));
+  }
+  save_image(kWitness);
+  kill_controllers({kSouth1, kSouth2});
+  commit_next(kWitness);
+  kill_controllers(kAll);
+  restore_image(kWitness);
+  start_controllers({kSouth1, kSouth2, kWitness});
+  expect_stopped({kSouth1, kSouth2, kWitness}, "confirm-restart");
+  start_controllers({kNorth1});
+  expect_map_survives({kNorth1, kSouth1, kSouth2, kWitness});
+}
+
 TEST_F(RestartTest, MemberRolledBackUnderItsRunningControllerIsNotTrusted) {
   save_image(kWitness);
   kill_controllers({kNorth1, kNorth2});

@@ -4,15 +4,18 @@
 #include <gmock/gmock.h>
 #include <rocksdb/db.h>
 #include <rocksdb/table.h>
+#include <rocksdb/table_properties.h>
 
 #include <fstream>
 #include <random>
 
+#include "common/check.h"
 #include "common/files.h"
 #include "storage/disk_inspection.h"
 #include "storage/log_format.h"
 #include "tests/storage/database_fixture.h"
 #include "upgrade/storage/cell_migration.h"
+#include "upgrade/storage/shared_database.h"
 
 namespace twinstore {
 namespace {
@@ -51,12 +54,10 @@ CellMap create_cells(VolumeId volume) {
   return cells;
 }
 
-// Writes volumes 1 to kVolumeCount with create_cells(), in tables of 128 KiB. Each also has deleted cells and
-// a dropped generation, and one more volume is removed.
-void write_old_cells(const fs::path& directory, uint32_t format) {
+std::unique_ptr<rocksdb::DB> create_old_database(const fs::path& directory, uint32_t format,
+                                                 rocksdb::Options options = {}) {
   fs::remove_all(directory);
   fs::create_directories(directory / "values");
-  rocksdb::Options options;
   options.create_if_missing = true;
   options.enable_blob_files = format == 2;
   options.min_blob_size = kMinLargeValueBytes;
@@ -67,8 +68,14 @@ void write_old_cells(const fs::path& directory, uint32_t format) {
   table.checksum = rocksdb::kXXH3;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   rocksdb::DB* opened = nullptr;
-  ASSERT_TRUE(rocksdb::DB::Open(options, directory, &opened).ok());
-  const std::unique_ptr<rocksdb::DB> database(opened);
+  TWINSTORE_CHECK(rocksdb::DB::Open(options, directory, &opened).ok());
+  return std::unique_ptr<rocksdb::DB>(opened);
+}
+
+// Writes volumes 1 to kVolumeCount with create_cells(), in tables of 128 KiB. Each also has deleted cells and
+// a dropped generation, and one more volume is removed.
+void write_old_cells(const fs::path& directory, uint32_t format) {
+  const auto database = create_old_database(directory, format);
   const auto put_row = [&](const std::string& key, const std::string& value) {
     ASSERT_TRUE(database->Put({}, key, value).ok());
   };
@@ -269,6 +276,131 @@ TEST_P(MigrationStepTest, ReadsAreRightAtEveryStep) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, MigrationStepTest, testing::Values(2, 4));
+
+// Stores a table's range tombstones in its properties block, as disk format 4 did.
+class TombstoneCollector final : public rocksdb::TablePropertiesCollector {
+ public:
+  class Factory final : public rocksdb::TablePropertiesCollectorFactory {
+   public:
+    rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context) override {
+      return new TombstoneCollector();
+    }
+    [[nodiscard]] const char* Name() const override { return "TwinstoreTombstoneCollectorFactory"; }
+  };
+
+  rocksdb::Status AddUserKey(const rocksdb::Slice& key, const rocksdb::Slice& value, rocksdb::EntryType type,
+                             rocksdb::SequenceNumber, uint64_t) override {
+    if (type != rocksdb::kEntryRangeDeletion) return rocksdb::Status::OK();
+    append_sized_bytes(ranges_, key.ToStringView());
+    append_sized_bytes(ranges_, value.ToStringView());
+    return rocksdb::Status::OK();
+  }
+  rocksdb::Status Finish(rocksdb::UserCollectedProperties* properties) override {
+    properties->emplace("twinstore.range_tombstones", ranges_);
+    return rocksdb::Status::OK();
+  }
+  [[nodiscard]] rocksdb::UserCollectedProperties GetReadableProperties() const override { return {}; }
+  [[nodiscard]] const char* Name() const override { return "TwinstoreTombstoneCollector"; }
+
+ private:
+  std::string ranges_;
+};
+
+// Each test writes its own old cells.
+class OldCellsTest : public DatabaseFixture {
+ protected:
+  void SetUp() override {}
+
+  static void put_volume(rocksdb::DB& database, VolumeId volume, int cell_count, size_t value_bytes) {
+    for (int index = 0; index < cell_count; ++index) {
+      const std::string key = encode_old_key('c', {volume, kGeneration}, make_key(index));
+      ASSERT_TRUE(database.Put({}, key, generate_bytes(index, value_bytes)).ok());
+    }
+    ASSERT_TRUE(database.Put({}, 'h' + encode_integer(volume), encode_integer<uint64_t>(0) + "header").ok());
+  }
+
+  // Volume 1 has 3 MB in blobs. Volume 2 has 300 KB, which is nearly all of the table.
+  void open_volumes_of_format_2() {
+    {
+      const auto database = create_old_database(cell_directory_, 2);
+      put_volume(*database, 1, 30, 100'000);
+      put_volume(*database, 2, 1000, 300);
+      ASSERT_TRUE(database->Flush({}).ok());
+    }
+    ASSERT_FALSE(find_files(cell_directory_, ".blob").empty());
+    reopen_database();
+  }
+
+  const fs::path cell_directory_ = directory_.get_path() / "cells";
+};
+
+// S39. With the tombstones of 200 removed volumes, the properties block begins before RocksDB's first read.
+TEST_F(OldCellsTest, BitFlipsAfterALargePropertiesBlockAreReportedExceptInThePadding) {
+  {
+    rocksdb::Options options;
+    options.table_properties_collector_factories = {std::make_shared<TombstoneCollector::Factory>()};
+    const auto database = create_old_database(cell_directory_, 4, options);
+    put_volume(*database, 1, 1, 5);
+    for (VolumeId volume = 2; volume < 202; ++volume) {
+      ASSERT_TRUE(database
+                      ->DeleteRange({}, database->DefaultColumnFamily(), encode_old_key('c', {volume, 0}),
+                                    encode_old_key('c', {volume + 1, 0}))
+                      .ok());
+    }
+    ASSERT_TRUE(database->Flush({}).ok());
+    rocksdb::TablePropertiesCollection tables;
+    ASSERT_TRUE(database->GetPropertiesOfAllTables(&tables).ok());
+    ASSERT_GT(tables.begin()->second->user_collected_properties.at("twinstore.range_tombstones").size(),
+              4096);
+  }
+  // A cached index would hide damage to its handle in the footer.
+  CellDatabaseOptions uncached_options = options_;
+  uncached_options.block_cache = create_block_cache(0);
+  CellDatabase database(disk_, cell_directory_, uncached_options);
+  ASSERT_THAT(survey_cells(database, {.verify_checksums = true}).value().damage, testing::IsEmpty());
+  const fs::path path = find_files(cell_directory_, ".sst").at(0);
+  const std::string table = read_file(path).value();
+  // The footer has two block handles, padded with zeros to 40 bytes, and then 12 bytes of version and magic.
+  const size_t padding_end = table.size() - 12;
+  const size_t last_handle_offset = table.find_last_not_of('\0', padding_end - 1);
+  for (size_t offset = table.size() - 256; offset < table.size(); ++offset) {
+    for (int bit = 0; bit < 8; ++bit) {
+      SCOPED_TRACE(fmt::format("offset {}, bit {}", offset, bit));
+      std::string damaged = table;
+      damaged[offset] ^= static_cast<char>(1 << bit);
+      std::ofstream(path) << damaged;
+      const Result<CellSurvey> survey = survey_cells(database, {.verify_checksums = true});
+      ASSERT_TRUE(survey) << survey.error().message;
+      if (!survey->damage.empty()) continue;
+      // An old table is verified by reading its rows, which ignores the padding, also as a varint's last
+      // byte.
+      ASSERT_TRUE(std::pair(offset, bit) >= std::pair(last_handle_offset, 7) && offset < padding_end);
+      const auto shared = SharedDatabase::open(database.get_context(), CellOpenMode::kReadOnly, 0).value();
+      ASSERT_EQ(shared->create_base({1, kGeneration}, "")->find_row('c' + make_key(0)).value(),
+                generate_bytes(0, 5));
+    }
+  }
+}
+
+TEST_F(OldCellsTest, BlobsCountOnlyForTheirOwnVolumes) {
+  ASSERT_NO_FATAL_FAILURE(open_volumes_of_format_2());
+  EXPECT_NEAR(database_.estimate_volume_bytes(2), 300'000, 100'000);
+  CellMigration migration(database_);
+  for (int step_count = 0; migration.advance_migration().value() != CellMigration::Progress::kFinished;
+       ++step_count) {
+    ASSERT_LT(step_count, 200);
+    run_background_work();
+  }
+  EXPECT_NEAR(database_.estimate_volume_bytes(1), 3'000'000, 100'000);
+  EXPECT_NEAR(database_.estimate_volume_bytes(2), 300'000, 100'000);
+}
+
+// Known issue U6. The migration waits while the disk lacks room, and the size is too low for that long.
+TEST_F(OldCellsTest, SizeOfAVolumeIsExpectedToOmitItsBlobsBeforeTheirMigration) {
+  ASSERT_NO_FATAL_FAILURE(open_volumes_of_format_2());
+  ASSERT_LT(database_.estimate_volume_bytes(1), 2'900'000) << "the bug is fixed: require 3,000,000 bytes";
+  GTEST_SKIP() << "expected failure: the size of a volume omits the blobs of disk format 2";
+}
 
 }  // namespace
 }  // namespace twinstore

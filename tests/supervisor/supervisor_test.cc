@@ -98,7 +98,7 @@ TEST_F(OneWitnessTest, MemberResumesWithASiteDownIfItsControllerDidNotRestart) {
 }
 
 // South's members missed what North and the witness committed.
-TEST_F(OneWitnessTest, RolledBackWitnessDoesNotResumeWithTheFormerWinner) {
+TEST_F(OneWitnessTest, RolledBackWitnessDoesNotResumeWithASiteThatMissedItsCommits) {
   save_image(kWitness1);
   kill_controllers(kSouth);
   ASSERT_TRUE(commit_revision(kWitness1));
