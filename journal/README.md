@@ -23,6 +23,7 @@ Why Twinstore is built as it is: the options, their numbers, and what failed. Al
 - [Audit of the promises](measurements/audit.md)
 - [The baseline](measurements/baseline.md)
 - [Tests that changed since 160e5a6](measurements/changed-tests-since-160e5a6.md)
+- [Tests that changed since 8590064, and their repairs](measurements/changed-tests-since-8590064.md)
 - [Fault tests that changed since the release](measurements/changed-tests.md)
 - [Code audit](measurements/code-audit.md)
 - [Review of the commit log](measurements/commit-log-review.md)

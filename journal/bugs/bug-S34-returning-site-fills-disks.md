@@ -19,4 +19,5 @@ The reclaimer keeps a ticket for each generation, and goes on searching the othe
 **Remains.** Records under 8 KiB are in tables, and a RocksDB snapshot keeps those of the whole disk (S28). With values of 7,000 bytes, the same scenario left one disk at 88% instead of 43%.
 No put was refused in that one run, but fuller disks would refuse them.
 
-**Second fix.** With [files per volume](../decisions/volume-files.md), a replaced generation's tables are unlinked whatever other generations' snapshots exist. The script passed, with a peak of 86%, and `SnapshotRetainsNoRecordOfAnotherVolume` replaced it.
+**Second fix.** With [files per volume](../decisions/volume-files.md), a replaced generation's tables are unlinked whatever other generations' snapshots exist. The script passed, with a peak of 86%, and `SnapshotRetainsNoRecordOfAnotherVolume` tests the cause.
+The script was deleted then. Restored unchanged, it passed 3 of 3 runs, with a peak of 93% in the first. It takes over 80 s, so it stays in `tests/known_issues/` and is run by hand.

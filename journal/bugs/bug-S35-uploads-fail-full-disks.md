@@ -15,4 +15,4 @@ From reading, the entries that were already admitted need more space than that.
 
 **Not tried.** A fix needs admission that counts the bytes in flight against each disk's free space. That changes the commit path, and an overestimate would refuse commits on disks with ample space.
 
-**Fix.** Admission now counts the bytes in flight: [reserved space](../decisions/volume-files.md#reserving-space). The script filled the disks to 91% without a failure, and `regression/mixed_load_fills_disks` and `SpaceReservationTest` replaced it.
+**Fix.** Admission now counts the bytes in flight: [reserved space](../decisions/volume-files.md#reserving-space). The script filled the disks to 91% without a failure. It is now `regression/uploads_fail_full_disks`, unchanged, and passed 3 of 3 runs in 36 to 44 s. `regression/mixed_load_fills_disks` and `SpaceReservationTest` use smaller values.

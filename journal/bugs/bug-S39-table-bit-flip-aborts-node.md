@@ -15,6 +15,7 @@ rewritten a field of it. That bit announces a hash index, whose size then fails 
 | Verify the block within RocksDB's own reads | Chosen: `TablePropertiesVerifier`. It needs no read, and examines exactly the bytes that RocksDB parses. |
 
 **Test.** `TableTailDamageTest` inverts each bit of a table's last 256 bytes, with a small and a large properties block. It aborted without the fix.
+Only tables of earlier formats still have a large block, so that case is now in `OldCellsTest`.
 The lab script of this bug found 3 aborts in 3 starts before the fix; afterwards none, and the disk was repaired.
 
 **Second fix.** That table was uncompressed. In a compressed one, an inverted bit of the footer's version failed an assertion in the decompression. The verifier now checks the version.

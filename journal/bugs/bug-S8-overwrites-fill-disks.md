@@ -1,6 +1,6 @@
 # S8: rapid overwrites fill disks whose live data is 59%
 
-Model-written. Found by a model that tested the space and overload fixes. Fixed.
+Model-written. Found by a model that tested the space and overload fixes. Partly fixed.
 
 **How it shows.** Random overwrites at 5 MB/s take disks of 200 MiB over 95% on a loaded machine. Commits are refused, and a disk may fail with `ENOSPC`. No value was wrong. Large disks were not tested.
 
@@ -26,5 +26,7 @@ Before this fix the script passed both of two runs, at 75% and 78%, so it cannot
 **A rare `ENOSPC`.** An earlier version ended the pause after any loss of free space, and was dropped because `FullDiskFreesDeletedRecords` failed with `ENOSPC` in 3 of 384 runs.
 That failure had another cause; see `bug-S29-deletions-fail-a-full-disk.md`.
 
-**Fix.** With [files per volume](../decisions/volume-files.md), a disk's tables held 1.1 instead of 1.6 to 1.7 times the live bytes in a benchmark of overwrites, and [reserved space](../decisions/volume-files.md#reserving-space) refuses puts before `ENOSPC`.
-The script peaked at 74% in one run, but it had also passed before at times. `regression/mixed_load_fills_disks` replaced it. Overwrites that outrun compactions are still refused.
+**Third partial fix.** With [files per volume](../decisions/volume-files.md), a disk's tables held 1.1 instead of 1.6 to 1.7 times the live bytes in a benchmark of overwrites, and [reserved space](../decisions/volume-files.md#reserving-space) refuses puts before `ENOSPC`.
+The script peaked at 74% in one run, but it had also passed before at times. Overwrites that outrun compactions are still refused, so the bug stays listed.
+The script was deleted for `regression/mixed_load_fills_disks`, which requires refusals and so cannot replace it. Restored unchanged, it passed 3 of 3 runs at a load average of about 80.
+It takes 90 s, so it stays in `tests/known_issues/` and is run by hand.

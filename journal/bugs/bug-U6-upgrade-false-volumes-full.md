@@ -9,3 +9,5 @@ Model-written. A model that tested the operator's tools found it: `operations/up
 **Test.** `BlobsCountOnlyForTheirOwnVolumes` fails without the fix. The reproduction and its control pass.
 
 **Cost.** One read of the tables at each start, until the migration ends. Meanwhile a volume's size omits its blobs.
+
+**Since files per volume.** That measurement is gone. No blob counts for another volume, but a volume's size omits its blobs until they are migrated: `SizeOfAVolumeIsExpectedToOmitItsBlobsBeforeTheirMigration`.
