@@ -20,4 +20,4 @@ The reclaimer keeps a ticket for each generation, and goes on searching the othe
 No put was refused in that one run, but fuller disks would refuse them.
 
 **Second fix.** With [files per volume](../decisions/volume-files.md), a replaced generation's tables are unlinked whatever other generations' snapshots exist. The script passed, with a peak of 86%, and `SnapshotRetainsNoRecordOfAnotherVolume` tests the cause.
-The script was deleted then. Restored unchanged, it passed 3 of 3 runs, with a peak of 93% in the first. It takes over 80 s, so it stays in `tests/known_issues/` and is run by hand.
+The script was deleted then. Restored unchanged, it passed 3 of 3 runs, with a peak of 93% in the first. It takes 69 to 89 s, so it stays in `tests/known_issues/` and is run by hand.
