@@ -101,3 +101,6 @@ Format 2 needed room for a second copy of all large values, because volumes shar
 - A compaction of RocksDB 7.8 ignores a snapshot at sequence number 0, which is what the first ingestion leaves. A scan then lost records. The first ingestion now runs under a snapshot, and so takes number 1.
 - One inverted bit in a compressed table's footer turns its version from 5 to 1, and decompression then fails an assertion. S39's test had used an uncompressed table, so its fix was incomplete. The version is now checked, which also ends the footer case of S36.
 - A write to another generation could overtake the first flush of the previous one before that had reached the catalog. The crash model found it.
+- One failed sync of a `MANIFEST` lost the copy. RocksDB 7.8 deleted the tables of the failed ingestion or `CompactFiles`, although their record had reached the file. It may now delete nothing in that directory until the next open.
+  The earlier tests missed it because they followed each error with a power loss, which removed the record.
+- A flush after a failed one wrote a later `state.next` with the same ingestion count. If it failed too, the disk reopened with an applied index ahead of its cells, and reported no damage. A generation now refuses every change after a failed one.

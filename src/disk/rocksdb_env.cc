@@ -5,7 +5,9 @@
 #include <rocksdb/perf_level.h>
 
 #include <map>
+#include <mutex>
 #include <optional>
+#include <set>
 
 #include "disk/direct_appender.h"
 #include "disk/table_properties_verifier.h"
@@ -41,6 +43,39 @@ IOStatus convert_result(const Result<T>& result) {
   if (result.error().code == ErrorCode::kDataLoss) return IOStatus::Corruption(result.error().message);
   return IOStatus::IOError(result.error().message);
 }
+
+bool is_manifest(const std::string& path) {
+  return std::filesystem::path(path).filename().string().starts_with("MANIFEST-");
+}
+
+std::string get_parent_directory(const std::string& path) {
+  return std::filesystem::path(path).parent_path();
+}
+
+// The databases in which a change of MANIFEST or CURRENT has failed. The next open may still find that
+// change, but RocksDB 7.8 deletes the tables that a failed ingestion or compaction adds. Thread-safe.
+class FailedDirectories {
+ public:
+  // Adds `directory` if `result` is an error.
+  IOStatus record_result(const std::string& directory, const Result<>& result) {
+    if (result) return IOStatus::OK();
+    const std::lock_guard lock(mutex_);
+    directories_.insert(directory);
+    return convert_result(result);
+  }
+  [[nodiscard]] bool has_directory(const std::string& directory) const {
+    const std::lock_guard lock(mutex_);
+    return directories_.contains(directory);
+  }
+  void remove_directory(const std::string& directory) {
+    const std::lock_guard lock(mutex_);
+    directories_.erase(directory);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::set<std::string> directories_;
+};
 
 IOStatus read_slice(const DiskFile& file, uint64_t offset, std::span<char> buffer, Slice* slice) {
   const Result<size_t> size = file.read(offset, buffer);
@@ -169,31 +204,37 @@ class RandomAccessFile final : public rocksdb::FSRandomAccessFile {
 
 class WritableFile final : public rocksdb::FSWritableFile {
  public:
-  explicit WritableFile(std::unique_ptr<DiskFile> file) : file_(std::move(file)) {}
+  WritableFile(std::unique_ptr<DiskFile> file, FailedDirectories& failures)
+      : file_(std::move(file)), failures_(failures) {}
 
   using FSWritableFile::Append;
   IOStatus Append(const Slice& data, const IOOptions&, IODebugContext*) override {
     Result<> result;
     const auto write = [&] { result = file_->append(data.ToStringView()); };
     // A MANIFEST's record must not be torn.
-    if (!admit_write || file_->get_path().find("/MANIFEST-") != std::string::npos ||
-        file_->get_path().ends_with(".dbtmp")) {
+    if (!admit_write || is_manifest(file_->get_path()) || file_->get_path().ends_with(".dbtmp")) {
       write();
     } else if (!admit_write(data.size(), write)) {
       return rocksdb::status_to_io_status(rocksdb::Status::ShutdownInProgress());
     }
-    return convert_result(result);
+    return record_result(result);
   }
   IOStatus RangeSync(uint64_t offset, uint64_t size, const IOOptions&, IODebugContext*) override {
-    return convert_result(file_->write_back(offset, size));
+    return record_result(file_->write_back(offset, size));
   }
-  IOStatus Sync(const IOOptions&, IODebugContext*) override { return convert_result(file_->sync()); }
+  IOStatus Sync(const IOOptions&, IODebugContext*) override { return record_result(file_->sync()); }
   IOStatus Flush(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
   IOStatus Close(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
   uint64_t GetFileSize(const IOOptions&, IODebugContext*) override { return file_->get_size(); }
 
  private:
+  IOStatus record_result(const Result<>& result) {
+    if (result || !is_manifest(file_->get_path())) return convert_result(result);
+    return failures_.record_result(get_parent_directory(file_->get_path()), result);
+  }
+
   std::unique_ptr<DiskFile> file_;
+  FailedDirectories& failures_;
 };
 
 // It is synced once, at its end.
@@ -219,13 +260,17 @@ class DirectWritableFile final : public rocksdb::FSWritableFile {
 
 class Directory final : public rocksdb::FSDirectory {
  public:
-  explicit Directory(std::unique_ptr<DiskFile> file) : file_(std::move(file)) {}
+  Directory(std::unique_ptr<DiskFile> file, FailedDirectories& failures)
+      : file_(std::move(file)), failures_(failures) {}
 
-  IOStatus Fsync(const IOOptions&, IODebugContext*) override { return convert_result(file_->sync()); }
+  IOStatus Fsync(const IOOptions&, IODebugContext*) override {
+    return failures_.record_result(file_->get_path(), file_->sync());
+  }
   IOStatus Close(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
 
  private:
   std::unique_ptr<DiskFile> file_;
+  FailedDirectories& failures_;
 };
 
 // Look-ups of names and sizes are not scheduled: RocksDB makes some while it holds the mutex that a
@@ -239,8 +284,7 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus NewSequentialFile(const std::string& path, const FileOptions&,
                              std::unique_ptr<rocksdb::FSSequentialFile>* file, IODebugContext*) override {
     if (path.ends_with("/IDENTITY")) return open_file<IdentityFile>(path, FileAccess::kRead, *file);
-    if (std::filesystem::path(path).filename().string().starts_with("MANIFEST-"))
-      return open_file<ManifestFile>(path, FileAccess::kRead, *file);
+    if (is_manifest(path)) return open_file<ManifestFile>(path, FileAccess::kRead, *file);
     return open_file<SequentialFile>(path, FileAccess::kRead, *file);
   }
   IOStatus NewRandomAccessFile(const std::string& path, const FileOptions&,
@@ -253,13 +297,22 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
     if (path.find("/OPTIONS-") != std::string::npos) return IOStatus::NotSupported();
     if (options.use_direct_writes)
       return open_file<DirectWritableFile>(path, FileAccess::kCreateDirect, *file);
-    return open_file<WritableFile>(path, FileAccess::kCreate, *file);
+    return open_file<WritableFile>(path, FileAccess::kCreate, *file, failures_);
   }
   IOStatus NewDirectory(const std::string& path, const IOOptions&,
                         std::unique_ptr<rocksdb::FSDirectory>* directory, IODebugContext*) override {
-    return open_file<Directory>(path, FileAccess::kDirectory, *directory);
+    return open_file<Directory>(path, FileAccess::kDirectory, *directory, failures_);
+  }
+  // Opening a database for writes begins with this, and then reads the MANIFEST again.
+  IOStatus LockFile(const std::string& path, const IOOptions& options, rocksdb::FileLock** lock,
+                    IODebugContext* context) override {
+    IOStatus status = target()->LockFile(path, options, lock, context);
+    if (status.ok()) failures_.remove_directory(get_parent_directory(path));
+    return status;
   }
   IOStatus DeleteFile(const std::string& path, const IOOptions&, IODebugContext*) override {
+    if (failures_.has_directory(get_parent_directory(path)))
+      return IOStatus::IOError(path, "is kept until the next open, because a MANIFEST may list it");
     return convert_result(disk_.remove_file(path));
   }
   // RocksDB uses it only to move an ingested table, and does not read `source` afterwards. With two names,
@@ -275,18 +328,20 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
   }
   IOStatus RenameFile(const std::string& source, const std::string& target, const IOOptions&,
                       IODebugContext*) override {
-    return convert_result(disk_.rename_file(source, target));
+    return failures_.record_result(get_parent_directory(target), disk_.rename_file(source, target));
   }
 
  private:
   template <typename Adapter, typename Interface>
-  IOStatus open_file(const std::string& path, FileAccess access, std::unique_ptr<Interface>& adapter) {
+  IOStatus open_file(const std::string& path, FileAccess access, std::unique_ptr<Interface>& adapter,
+                     auto&... arguments) {
     auto file = disk_.open_file(path, access);
-    if (file) adapter = std::make_unique<Adapter>(std::move(*file));
+    if (file) adapter = std::make_unique<Adapter>(std::move(*file), arguments...);
     return convert_result(file);
   }
 
   Disk& disk_;
+  FailedDirectories failures_;
 };
 
 class DiskEnv final : public rocksdb::EnvWrapper {

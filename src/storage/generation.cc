@@ -205,8 +205,17 @@ std::unique_ptr<RowCursor> Generation::create_cursor(const EncodedKeyRange& rang
   }
 }
 
-Result<> Generation::flush() {
+Result<> Generation::change_files(absl::FunctionRef<Result<>()> change) {
   const std::lock_guard commit_lock(commit_mutex_);
+  TWINSTORE_TRY_IO(last_change_result_);
+  return last_change_result_ = change();
+}
+
+Result<> Generation::flush() {
+  return change_files([this] { return write_runs(); });
+}
+
+Result<> Generation::write_runs() {
   std::unique_lock lock(mutex_);
   GenerationView next = *view_;
   flushing_run_count_ = next.runs.size();
@@ -244,34 +253,36 @@ Result<> Generation::flush() {
 }
 
 Result<> Generation::ingest_files(GenerationFiles files) {
-  const std::lock_guard commit_lock(commit_mutex_);
-  TWINSTORE_CHECK(get_view()->runs.empty());
-  // In a table of its own, so that the others overlap nothing and go to the last level.
-  TableWriter count_table(context_, context_.flush_options, false);
-  if (!files.tables.empty()) {
-    TWINSTORE_TRY_IO(add_ingestion_count(count_table));
-    files.tables.push_back(count_table.get_file());
-  }
-  if (files.has_large_values) has_large_values_ = true;
-  OutcomeFiles outcome_files = *durable_.outcome_files;
-  TWINSTORE_TRY_IO(add_outcome_file(files.outcomes, outcome_files, outcome_files.size()));
-  GenerationView next = durable_;
-  next.outcome_files = std::make_shared<const OutcomeFiles>(std::move(outcome_files));
-  return commit(std::move(next), files.tables, 0);
+  return change_files([&]() -> Result<> {
+    TWINSTORE_CHECK(get_view()->runs.empty());
+    // In a table of its own, so that the others overlap nothing and go to the last level.
+    TableWriter count_table(context_, context_.flush_options, false);
+    if (!files.tables.empty()) {
+      TWINSTORE_TRY_IO(add_ingestion_count(count_table));
+      files.tables.push_back(count_table.get_file());
+    }
+    if (files.has_large_values) has_large_values_ = true;
+    OutcomeFiles outcome_files = *durable_.outcome_files;
+    TWINSTORE_TRY_IO(add_outcome_file(files.outcomes, outcome_files, outcome_files.size()));
+    GenerationView next = durable_;
+    next.outcome_files = std::make_shared<const OutcomeFiles>(std::move(outcome_files));
+    return commit(std::move(next), files.tables, 0);
+  });
 }
 
 Result<> Generation::replace_outcome_files(size_t first_index, size_t count, OutcomeWriter* merged) {
-  const std::lock_guard commit_lock(commit_mutex_);
-  OutcomeFiles files = *durable_.outcome_files;
-  const auto first = files.begin() + static_cast<ptrdiff_t>(first_index);
-  const OutcomeFiles replaced(first, first + static_cast<ptrdiff_t>(count));
-  files.erase(first, first + static_cast<ptrdiff_t>(count));
-  TWINSTORE_TRY_IO(add_outcome_file(merged, files, first_index));
-  GenerationView next = durable_;
-  next.outcome_files = std::make_shared<const OutcomeFiles>(std::move(files));
-  TWINSTORE_TRY_IO(commit(std::move(next), {}, 0));
-  std::ranges::copy(replaced, std::back_inserter(obsolete_outcome_files_));
-  return {};
+  return change_files([&]() -> Result<> {
+    OutcomeFiles files = *durable_.outcome_files;
+    const auto first = files.begin() + static_cast<ptrdiff_t>(first_index);
+    const OutcomeFiles replaced(first, first + static_cast<ptrdiff_t>(count));
+    files.erase(first, first + static_cast<ptrdiff_t>(count));
+    TWINSTORE_TRY_IO(add_outcome_file(merged, files, first_index));
+    GenerationView next = durable_;
+    next.outcome_files = std::make_shared<const OutcomeFiles>(std::move(files));
+    TWINSTORE_TRY_IO(commit(std::move(next), {}, 0));
+    std::ranges::copy(replaced, std::back_inserter(obsolete_outcome_files_));
+    return {};
+  });
 }
 
 Result<> Generation::delete_obsolete_outcome_files() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "storage/generation_view.h"
 #include "storage/skipped_deletions.h"
 
@@ -24,8 +26,8 @@ struct GenerationFiles {
 };
 
 // The rows of one generation of a volume, and its directory, which is created by the first flush. Every
-// change of its files is atomic and durable. Thread-safe; all methods block, except the getters and
-// add_rows().
+// change of its files is atomic and durable. After one has failed, all later ones fail. Thread-safe; all
+// methods block, except the getters and add_rows().
 //
 // The event loop may release the last reference to a view, so files are never deleted by a destructor.
 class Generation : public std::enable_shared_from_this<Generation> {
@@ -94,7 +96,11 @@ class Generation : public std::enable_shared_from_this<Generation> {
   void merge_newest_runs();
   Result<> create_directory();
   Result<> add_outcome_file(OutcomeWriter* writer, OutcomeFiles& files, size_t index);
-  // These require `commit_mutex_`. `next` becomes `durable_`, and replaces the first `run_count` runs.
+  // Runs `change` under `commit_mutex_`, unless an earlier one has failed.
+  Result<> change_files(absl::FunctionRef<Result<>()> change);
+  // These require `commit_mutex_`.
+  Result<> write_runs();
+  // `next` becomes `durable_`, and replaces the first `run_count` runs.
   Result<> commit(GenerationView next, const std::vector<CellFile>& tables, size_t run_count);
   Result<> commit_tables(const std::string& state, const std::vector<CellFile>& tables);
   Result<> delete_unused_files();
@@ -113,6 +119,8 @@ class Generation : public std::enable_shared_from_this<Generation> {
 
   // Held while the files change.
   std::mutex commit_mutex_;
+  // A failed change may have reached the files. The next would reuse its ingestion count for another state.
+  Result<> last_change_result_;
   std::unique_ptr<TableSet> tables_;
   uint64_t ingestion_count_ = 0;
   uint64_t last_outcome_number_ = 0;
