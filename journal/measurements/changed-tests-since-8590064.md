@@ -12,7 +12,7 @@ Nine changes weakened a test. Another model made and ran the repairs, and wrote 
 | 1 | S8: `overwrites_fill_disks.py`, deleted | It required no refusal at 59% live data. Its replacement requires refusals. The bug's record says "Fixed", but also that such overwrites "are still refused", and that the script had passed before at times. | Restore it unchanged in `tests/regression/`. List the remaining refusals in `docs/known-issues.md`, and write "Partly fixed". | Restored unchanged in `tests/known_issues/`, to be run by hand, since it takes 90 s. It passed 3 of 3 runs. S8 is listed again, as partly fixed; no script shows what remains. |
 | 2 | `tests/sim/overload_test.cc:90,112` | 17e54028 lowered the goodput of two cases from 0.9 to 0.7; they reach 84% and 77%. The slow-node case, with 35 timeouts in 2,100, is not committed, so F4 has no test. Storms on CPUs run only at 2x. The docs report all three. | Require 0.9. Make the two cases, the slow node and the CPU storms at 5x `IsExpectedTo` tests of U9 and F4 while they fail. | `SurgeTest` requires 0.9. Five `IsExpectedTo` cases: one CPU at 5x (84%) and in a storm at 2x (77%), and all CPUs in a storm at 5x (83%), each still required to reach 0.7; one CPU in a storm at 5x, which reaches only **20%** and is required to reach 0.15; the slow node, with 36 timeouts in 2,133 and one failure after the surge. |
 | 3 | `tests/sim/single_domain_test.cc:465`, `last_domain_write_test.cc:26` | The last disk's node now restarts, which disables recovery from memory (L18). No directed test combines L17 with a failed disk whose node keeps running. | Run `SingleDomainLoadTest` and the callers of `replace_last_disk` without the restart too, with the history and feed checks. | All run with and without the restart, and pass. |
-| 4 | `tests/sim/commit_log_test.h:23`; `single_domain_test.cc:19`; `forced_recovery_test.cc:512`; `overwrite_test.cc:10`; `transaction_counterexample_test.cc:11` | Partners are the default for counters' commits with a remote owner. `PartnerCommit` has no site loss, one-site durability label, salvage or last copy, so only random faults can reach these with a partner. `SingleDomainLoadTest` selects no log. | Run that test with both limits. Add partner cases of `D1ReplySaysTwoDiskGroups…`, `L10TwoSiteRecordSurvives…`, `C6ResendWaits…` and `L17ReturningDisksDiscard…`, with faults on the partner's log. | `SingleDomainLoadTest` runs with both limits. `partner_durability_test.cc` has 12 cases, each of which requires that a partner was used. All pass. They were not run against planted bugs. |
+| 4 | `tests/sim/commit_log_test.h:23`; `single_domain_test.cc:19`; `forced_recovery_test.cc:512`; `overwrite_test.cc:10`; `transaction_counterexample_test.cc:11` | Partners are the default for counters' commits with a remote owner. `PartnerCommit` has no site loss, one-site durability label, salvage or last copy, so only random faults can reach these with a partner. `SingleDomainLoadTest` selects no log. | Run that test with both limits. Add partner cases of `D1ReplySaysTwoDiskGroups…`, `L10TwoSiteRecordSurvives…`, `C6ResendWaits…` and `L17ReturningDisksDiscard…`, with faults on the partner's log. | `SingleDomainLoadTest` runs with both limits. `partner_durability_test.cc` has 12 cases, each of which requires that a partner was used. All pass. They catch `d1_ignore_commits_in_one_site`, `l10_release_to_one_site` and `l10_apply_records_after_the_gap`. The first version of the L10 case wrote two volumes, and missed the second of those. No planted bug was tried on the C6 and L17 cases. |
 | 5 | S35, S34: `uploads_fail_full_disks.py`, `returning_site_fills_disks.py`, deleted | `SpaceReservationTest` has staging off, and the mixed load's uploads have at most 1.5 MB instead of 16 times 8 MB. No test replaces S34's check that a returning site refuses no put during scans. Both scripts passed before their deletion, according to the journal. | Restore both unchanged in `tests/regression/`. | Restored unchanged. Each passed 3 of 3 runs. S35's is in `tests/regression/`. S34's takes 69 to 89 s, and is run by hand from `tests/known_issues/`. |
 | 6 | `tests/supervisor/supervisor_test.cc:101` | `RolledBackWitnessDoesNotResumeWithTheFormerWinner` no longer records a winner. It would miss a rule that trusts the winner. | Restore the former test in `tests/etcd/restart_test.cc`. | Restored unchanged; it passes. The model's case is renamed to what it tests. |
 | 7 | `tests/sim/rebuild_space_test.cc:177` | `LogWithoutRoomStopsOnlyItsOwnVolume` accepts any number of failures of any kind, if each next put commits. | Require `error().is_disk_full` for each failure, and at most one failure without the finding. | Done, and the error must name the full log. It passes. |

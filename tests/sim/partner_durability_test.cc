@@ -85,13 +85,16 @@ TEST_P(PartnerDurability, D1ReplySaysTwoDiskGroupsIfTheLogLostThePartnersSiteAft
 }
 
 TEST_P(PartnerDurability, L10TwoSiteRecordSurvivesTheLossOfTheOnlySiteThatAppliedIt) {
+  // Only North's volume is written, so no other makes the log retain the record.
+  request_ = make_increments("both", {kNorthKey});
   add_put(request_, kKey, "both");
+  add_condition(request_, kSouthKey, 0);
   commit_and_lose_south(request_);
   start_south_with_a_gap();
   ASSERT_TRUE(commit_at(coordinator, make_insert("later", "north/y")));
   destroy_north_and_accept_the_loss();
   EXPECT_EQ(read_value().text(), "both");
-  expect_single_increments();
+  EXPECT_EQ(read_value(kNorthKey).integer(), 5);
   EXPECT_EQ(read_value("north/y").text(), "later");
 }
 
