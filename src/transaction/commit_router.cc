@@ -100,6 +100,8 @@ void CommitRouter::finish_observed_calls() {
     // Otherwise the partner's own decisions and result follow.
     if (!observer_.is_committed(result)) return !calls_.contains(result.call_id());
     TWINSTORE_PROBE("partner.observe_commit");
+    // This node's next transaction may follow before any heartbeat from the partner.
+    clock_.observe(result.response().version());
     for (wire::Decision& decision : *result.mutable_decisions()) {
       wire::PeerMessage& message = context_.reset_message(wire::PeerMessage::kDecision);
       message.set_required_revision(context_.map.get_volume(result.log()).config().revision());
