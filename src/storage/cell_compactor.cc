@@ -179,8 +179,9 @@ Result<bool> CellCompactor::merge_outcome_files(Generation& generation) {
   const std::shared_ptr<const GenerationView> view = generation.get_view();
   const OutcomeFiles& files = *view->outcome_files;
   // Only the oldest files may go, because a newer one can hide their cells. So can any file hide the base's.
+  const bool has_base = generation.has_durable_base();
   const auto first_kept = std::ranges::find_if(files, [&](const auto& file) {
-    return view->base || file->get_info().max_timestamp >= database_.get_expiry_timestamp();
+    return has_base || file->get_info().max_timestamp >= database_.get_expiry_timestamp();
   });
   if (first_kept != files.begin())
     return generation.replace_outcome_files(0, first_kept - files.begin(), nullptr).map([] { return true; });

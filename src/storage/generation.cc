@@ -64,6 +64,9 @@ Result<> Generation::load(CellOpenMode mode, const BaseFactory& create_base) {
     auto tables = TableSet::open(context_, directory_, mode);
     TWINSTORE_TRY_IO(tables);
     tables_ = std::move(*tables);
+  } else if (mode != CellOpenMode::kReadOnly) {
+    // A crashed process may have renamed the state without this sync, which RocksDB's opening includes.
+    TWINSTORE_TRY_IO(disk.sync_directory(directory_));
   }
   const Result<uint64_t> count = read_ingestion_count(tables_.get());
   TWINSTORE_TRY_IO(count);
@@ -125,6 +128,11 @@ std::shared_ptr<const GenerationView> Generation::get_view() const {
 bool Generation::has_unflushed_header() const {
   const std::lock_guard lock(mutex_);
   return view_->header != durable_.header;
+}
+
+bool Generation::has_durable_base() const {
+  const std::lock_guard lock(mutex_);
+  return durable_.base != nullptr;
 }
 
 void Generation::set_view(GenerationView view) {

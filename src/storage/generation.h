@@ -56,6 +56,8 @@ class Generation : public std::enable_shared_from_this<Generation> {
   [[nodiscard]] std::string get_state_path() const { return directory_ + "/state"; }
   [[nodiscard]] std::shared_ptr<const GenerationView> get_view() const;
   [[nodiscard]] bool has_unflushed_header() const;
+  // Whether a crash would leave rows to migrate. The view loses its base one flush earlier.
+  [[nodiscard]] bool has_durable_base() const;
   [[nodiscard]] bool is_stored() const { return is_stored_; }
   [[nodiscard]] bool has_large_values() const { return has_large_values_; }
   [[nodiscard]] uint64_t get_buffered_bytes() const { return buffered_bytes_; }

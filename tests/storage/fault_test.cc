@@ -44,11 +44,13 @@ TEST_F(StoreFaultTest, HungDiskBlocksOnlyItself) {
 TEST_F(StoreFaultTest, HealthReportsTheSizeOfLogWritesAndTheOperationsAheadOfThem) {
   write_cells(1, {{"key", "value"}});
   restart_process();
+  // This postpones the idle probe, behind which the write would start only after the read has ended.
+  append_entries(1, 1, 1);
   set_faults({.is_hung = true});
   get_store().read({1, 0}, "key", WorkClass::kCounter, [](const auto&...) {});
-  run_loop_for(50ms);
+  wait_until([this] { return get_store().get_health().io_stall > 0ns; });
   bool is_synced = false;
-  get_store().append(1, {{1, 1, std::make_shared<const std::string>(1 << 20, 'x')}},
+  get_store().append(1, {{1, 2, std::make_shared<const std::string>(1 << 20, 'x')}},
                      [&] { is_synced = true; });
   wait_until([this] { return get_store().get_health().stall > 200ms; });
   set_faults({});
