@@ -4,6 +4,7 @@
 
 With one node per machine, which resource limits counter latency, the highest rate, a site's failover and its rebuild: the nodes' own computing, sending, the disks, or waiting for each other?
 One machine cannot tell, because 48 nodes share its cores, its loopback and its one disk, and none of them is slower than the others. The brief's full size is 48 nodes, so no smaller cluster answers it.
+The second run asks which of the first one's findings remain after the partner commit, the cheaper messages, the staged values and the new detection of stalls.
 
 ## Setup
 
