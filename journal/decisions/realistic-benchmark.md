@@ -25,6 +25,7 @@ PostgreSQL still stores no exactly-once outcome, and runs no failover manager.
 | Plain, 15,000 tx/s | 84 | 42 | 5 |
 | Realistic, 10,000 tx/s | 125 | 99 | 9 |
 
+- The estimate did not hold [on another machine](../measurements/commit-path-against-postgresql.md), where the two cost four times as much.
 - The first ceiling was no CPU: each thread had at most 32 requests in flight to a node. Two threads and six nodes stopped at about 18,000 tx/s. The limit is now 128.
 - The link is 83% kernel time, one receive and one send per message, and the generator's profile is flat. We guessed that polling the link's sockets on a timer would help, but wake-ups are at most a fifth of it, and it would blur the delay. It was not built.
 - The realistic case would fill the link's four cores while the generator left three of its eight idle, so they now share all twelve.

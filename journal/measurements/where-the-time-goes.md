@@ -59,6 +59,41 @@ How the limits were counted:
    In the rebuild the link was full until 84 s. Then one node's syncs took 34 ms, and its disks were held down for 16 s, evicted again at 62 ms, and held for 30 s more. Its last 0.3 GB were not placed elsewhere, and took 4 s once it was up.
 4. **A photo costs 7.6 times its size in network traffic and 14 times in writes,** against 4 for each.
 
+## 8b7a3c1
+
+The same job and limits, on other machines, so differences of under a third mean little. North's generator lost 38 to 46% of its time to the hypervisor. The main job's percentiles and the failover are therefore South's alone,
+with the first run's figures from South in parentheses. Both histories passed the checker, and no step had a wrong answer.
+
+| Phase | Took | Limit | 50%; 90%; all finished, s | p50 / p99, ms: transaction; lookup | Computing; sending; disk; waiting, % | Why the last were last |
+|---|---|---|---|---|---|---|
+| Store 96 GB of photos | 177 s | 38 s | 171; 174; 177 | | 6; 27; 15; 44 + 8 | No tail; all wait for others. 35 disks were evicted, and slow nodes bypassed 6 times. |
+| Healthy | 22 ms | 10 ms | | 22 / 136; 4.3 / 38 (26 / 178; 4.6 / 69) | 5; 22; 4; 61 + 7 | Slower machines: 28 to 35% withheld |
+| Failover | 0.63 s | 0.42 s | 0.56; 0.57; 0.63 | 25 / 463; 4.4 / 343 (18 / 543; 4.2 / 501) | 8; 22; 5; 58 + 7 | No tail |
+| South alone | 23 ms | 9 ms | | 23 / 116; 3.8 / 40 (18 / 88; 4.4 / 28) | 6; 22; 5; 58 + 9 | Slower machines: 26 to 31% withheld |
+| Rebuild 99 GB, twice over | 95 s | 79 s | 91; 93; 95 | 28 / 133; 4.4 / 41 (32 / 169; 6.3 / 55) | 6; 32; 10; 45 + 7 | No tail. The link limited the sources 91% of the time. |
+| 2,000 tx/s, owners at both sites | 29 ms | 12.5 ms | | 29 / 99 | 5; 22; 4; 60 + 9 | A slower machine: 49% withheld |
+| 20,000 tx/s | 73 ms | 12.5 ms | | 73 / 618 | 10; 39; 7; 37 + 7 | Loops 77 to 94% awake |
+| Highest rate | 26,800 of 30,000 tx/s; 44,400 of 60,000 | 600,000 | | 98 / failed | 11; 40; 7; 36 + 7 | The median loop is 83% awake, the last 95%. Slow machines refuse. |
+| 20,000 lookups/s and 2,000 tx/s | 4.2 ms | 3.6 ms | | 26 / 120; 4.2 / 17 | 5; 25; 5; 60 + 6 | No single cause |
+| 100,000 lookups/s and 2,000 tx/s | 8.1 ms | 3.6 ms | | 36 / 110; 8.1 / 24 | 7; 28; 4; 55 + 6 | A slower machine: 45% withheld |
+| 8,000 adds/s to one key | 68 ms | 12.5 ms | | 68 / failed (3%) | 7; 33; 5; 46 + 9 | Slower machines; the only generator lost up to 27% |
+| 1,000 tx/s on Zipf 0.9 keys, and 20,000 lookups/s of the same keys | 636 ms | 12.5 ms | | 636 / failed (7%); 1,026 / failed (45%) | 4; 18; 3; 67 + 8 | Waiting for locks, with loops 18 to 31% awake. The only generator lost up to 46%, so the product's share is unknown. |
+| South alone without one node, 2,000 tx/s and 20,000 lookups/s | 21 ms | 9 ms | | 21 / 78; 3.6 / 16 | 7; 26; 5; 56 + 7 | A slower machine: 24% withheld |
+| The same, highest rate | 10,000 tx/s; 19,200 of 20,000 | 440,000 | | 41 / 219 at 10,000 | 10; 34; 8; 39 + 8 | The median loop is 78% awake, the last 92% |
+
+| Finding | Now |
+|---|---|
+| 1. The loop and its packets | **Stands.** At the highest goodput a transaction costs the loops 0.75 ms instead of 0.9. A node sends more packets at 2,000 tx/s than before, 9,200 a second against 8,300. |
+| 2. Round trips in sequence | **Stands.** The commit still takes 19 ms and the read 8.3. We infer that the partner commit trades a link round trip for hops inside a site, which cost half as much here. |
+| 3. Evictions and the rebuild's tail | No disk was evicted at any rate of transactions, and one in the rebuild, which is within 1.2 times its limit. No machine stalled as long as in the first run. Storing photos still evicts disks. |
+| 4. The cost of a photo | 4.8 times its size in network traffic, and 6.2 times in writes. **Yet storing them took longer,** with machines 44% idle; each sender has only four commits in flight. |
+| New: counters are refused before the cluster is full | A site's loss under 20,000 lookups/s failed 396 of 16,000 transactions, and then a node's loss 143, against none before. 19 failed at 10,000 tx/s. The last errors were "the cluster is overloaded". |
+
+North's generator had 10 failed transactions, saw the owners resume after 0.8 to 2.7 s, and measured a gap of 33 s on one volume. South's longest gap was 0.57 s. A refused write starts a gap that lasts until
+that generator next writes the volume, which it rarely does to the other site's volumes. That fits, but the history was not kept, so it is not proven.
+
+**What stands in the way of twice the limit:** five round trips in sequence where the limit has three, a single loop that spends a fifth of its time queued for a core beside the virtual network, and single slow machines in every transaction's path.
+
 ## The outcome key's own gain
 
 The benchmark and the workload now send an outcome key that the transaction mutates, as the documented calls of the helpers do. That saves the lock of one volume in seven.
