@@ -45,6 +45,7 @@ Worker::Worker(EventLoop& loop, const std::shared_ptr<TlsContext>& tls, const Wo
       history_(history),
       generator_(spec, sites_, worker_index),
       random_(spec.seed * spec.thread_count + worker_index),
+      arrival_queue_(loop, spec.counter_timeout),
       handle_wrong_answer_([this](const Error& error) {
         ++wrong_answer_count_;
         add_message("Wrong answer: " + error.message);
@@ -70,7 +71,7 @@ Worker::Worker(EventLoop& loop, const std::shared_ptr<TlsContext>& tls, const Wo
   for (size_t index = 0; index < kTrafficClassCount; ++index) {
     processes_.emplace_back(
         loop, random_(),
-        std::bind_front(&Worker::start_arrival, this, static_cast<TrafficClass>(index), false));
+        std::bind_front(&Worker::create_arrival, this, static_cast<TrafficClass>(index), false));
   }
 }
 
@@ -119,11 +120,11 @@ void Worker::fill_closed_loop(TrafficClass traffic_class) {
   ClosedLoop& closed_loop = closed_loops_[static_cast<size_t>(traffic_class)];
   while (closed_loop.active_count < closed_loop.target_count) {
     ++closed_loop.active_count;
-    start_arrival(traffic_class, true, loop_.now());
+    create_arrival(traffic_class, true, loop_.now());
   }
 }
 
-void Worker::start_arrival(TrafficClass traffic_class, bool is_closed_loop, Time scheduled_start) {
+void Worker::create_arrival(TrafficClass traffic_class, bool is_closed_loop, Time scheduled_start) {
   const auto class_index = static_cast<size_t>(traffic_class);
   const size_t office_index = office_distribution_(random_);
   const Office& office = offices_[office_index];
@@ -138,9 +139,17 @@ void Worker::start_arrival(TrafficClass traffic_class, bool is_closed_loop, Time
                   scheduled_start + (is_background ? spec_.background_timeout : spec_.counter_timeout)},
       .scheduled_start = scheduled_start,
       .results = &phases_.back()[class_index]});
-  if (is_closed_loop) arrival->closed_loop = traffic_class;
   ++arrival->results->scheduled_count;
   ++in_flight_count_;
+  if (is_closed_loop) {
+    arrival->closed_loop = traffic_class;
+    return start_arrival(arrival, traffic_class, office);
+  }
+  arrival_queue_.push_arrival(scheduled_start,
+                              [=, this, &office] { start_arrival(arrival, traffic_class, office); });
+}
+
+void Worker::start_arrival(const ArrivalPointer& arrival, TrafficClass traffic_class, const Office& office) {
   if (loop_.now() >= arrival->session.deadline) {
     return finish_arrival(*arrival,
                           make_error(ErrorCode::kInternal, "the generator is behind by a whole timeout"));

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "lab/workload/arrival_queue.h"
 #include "lab/workload/connection_set.h"
 #include "lab/workload/poisson_process.h"
 #include "lab/workload/registry.h"
@@ -53,7 +54,8 @@ class Worker {
 
   std::function<void(const Result<HttpResponse>&)> observe_attempt(const HttpRequest& request);
   void fill_closed_loop(TrafficClass traffic_class);
-  void start_arrival(TrafficClass traffic_class, bool is_closed_loop, Time scheduled_start);
+  void create_arrival(TrafficClass traffic_class, bool is_closed_loop, Time scheduled_start);
+  void start_arrival(const ArrivalPointer& arrival, TrafficClass traffic_class, const Office& office);
   void run_transaction_round(const ArrivalPointer& arrival);
   void commit_transaction(const ArrivalPointer& arrival, const v1::GetResponse& records);
   void scan_pages(const ArrivalPointer& arrival, const v1::ScanRequest& request, uint32_t page_count,
@@ -76,6 +78,7 @@ class Worker {
   double share_ = 0;
   // By TrafficClass.
   std::deque<PoissonProcess> processes_;
+  ArrivalQueue arrival_queue_;
   struct ClosedLoop {
     size_t target_count = 0;
     size_t active_count = 0;

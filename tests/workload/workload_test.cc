@@ -3,11 +3,13 @@
 #include <cmath>
 #include <filesystem>
 #include <fstream>
+#include <map>
 #include <set>
 
 #include "bench/value_checker.h"
 #include "common/keys.h"
 #include "lab/workload/answers.h"
+#include "lab/workload/arrival_queue.h"
 #include "lab/workload/job_queue.h"
 #include "lab/workload/payload.h"
 #include "lab/workload/poisson_process.h"
@@ -121,6 +123,93 @@ TEST(PoissonProcessTest, KeepsItsScheduleWhileTheLoopIsBlocked) {
   process.set_rate(0);
   ASSERT_GT(starts.size(), 4000);
   EXPECT_NEAR((starts[4000] - starts[0]) / 1us, 40000, 2000);
+}
+
+// One CPU in virtual time, with the event loop's order: timers, posted tasks, and then background tasks.
+class VirtualLoop final : public Runtime {
+ public:
+  [[nodiscard]] Time now() const override { return now_; }
+  [[nodiscard]] uint64_t get_wall_micros() const override { return now_ / 1us; }
+  uint64_t generate_random() override { return 0; }
+  void post(Task task) override { posted_tasks_.push_back(std::move(task)); }
+  void post_background(WorkClass, Task task) override { background_tasks_.push_back(std::move(task)); }
+  void schedule(Duration delay, Task task) override { timers_.emplace(now_ + delay, std::move(task)); }
+
+  void consume_cpu(Duration duration) { now_ += duration; }
+
+  void run_until_idle() {
+    while (!timers_.empty() || !posted_tasks_.empty() || !background_tasks_.empty()) {
+      if (posted_tasks_.empty() && background_tasks_.empty()) now_ = std::max(now_, timers_.begin()->first);
+      for (const Time start = now_; !timers_.empty() && timers_.begin()->first <= start;)
+        timers_.extract(timers_.begin()).mapped()();
+      for (const Task& task : std::exchange(posted_tasks_.empty() ? background_tasks_ : posted_tasks_, {}))
+        task();
+    }
+  }
+
+ private:
+  Time now_{};
+  std::multimap<Time, Task> timers_;
+  std::vector<Task> posted_tasks_;
+  std::vector<Task> background_tasks_;
+};
+
+struct GeneratorCounts {
+  size_t scheduled_count = 0;
+  size_t succeeded_count = 0;
+  size_t expired_count = 0;
+  size_t timed_out_count = 0;
+  bool is_ordered = true;
+};
+
+// Offers `rate` arrivals a second for 20 s. Each takes 1 ms of CPU, in a start and two replies.
+GeneratorCounts run_generator(double rate) {
+  constexpr Duration kTimeout = 3s;
+  VirtualLoop loop;
+  ArrivalQueue queue(loop, kTimeout);
+  GeneratorCounts counts;
+  Time previous_start{};
+  const auto await_reply = [&](const Task& handle_reply) {
+    loop.schedule(10ms, [&, handle_reply] {
+      loop.post([&, handle_reply] {
+        loop.consume_cpu(300us);
+        handle_reply();
+      });
+    });
+  };
+  PoissonProcess process(loop, 1, [&](Time start) {
+    ++counts.scheduled_count;
+    queue.push_arrival(start, [&, start] {
+      counts.is_ordered &= std::exchange(previous_start, start) <= start;
+      if (loop.now() >= start + kTimeout) return static_cast<void>(++counts.expired_count);
+      loop.consume_cpu(400us);
+      await_reply([&, start] {
+        await_reply([&, start] {
+          ++(loop.now() < start + kTimeout ? counts.succeeded_count : counts.timed_out_count);
+        });
+      });
+    });
+  });
+  process.set_rate(rate);
+  loop.schedule(20s, [&] { process.set_rate(0); });
+  loop.run_until_idle();
+  return counts;
+}
+
+TEST(ArrivalQueueTest, StartsEveryArrivalInOrderBelowCapacity) {
+  const GeneratorCounts counts = run_generator(800);
+  EXPECT_NEAR(counts.scheduled_count, 16000, 500);
+  EXPECT_EQ(counts.succeeded_count, counts.scheduled_count);
+  EXPECT_TRUE(counts.is_ordered);
+}
+
+TEST(ArrivalQueueTest, SaturatedGeneratorCompletesArrivalsAtItsCapacity) {
+  for (const double rate : {2000, 5000}) {
+    const GeneratorCounts counts = run_generator(rate);
+    EXPECT_GE(counts.succeeded_count, 19000) << "rate " << rate;
+    EXPECT_LT(counts.timed_out_count, 100) << "rate " << rate;
+    EXPECT_EQ(counts.succeeded_count + counts.expired_count + counts.timed_out_count, counts.scheduled_count);
+  }
 }
 
 TEST(JobQueueTest, RetriesTransientErrorsAndStopsOnOthers) {
