@@ -92,7 +92,7 @@ A fixed target makes a cluster with slow disks or a long route refuse a load tha
 ## Missed
 
 - **CPUs on real processes:** 83% at 2x and 71% at 5x, without a timeout. The loss implies about 33 us for each refusal, against 570 us for a transaction. 90% at 5x needs 14 us, which one TLS read and write nearly use up.
-  A second run of later code, beside another drill at a load average of 80, gave 77% and 38%, and 16% in the first second at 5x. Its cause was not established.
+  A second run of later code, beside another drill at a load average of 80, gave 77% and 38%, and 16% in the first second at 5x. [A shared core probably explains it](generator-collapse.md#why-drill-surge-varies).
   A throttle in the client was not built: an office sends a node about two requests a second, too few to learn from. Delaying refusals was not built either, since it fills the connections that commits need.
 - **One node with twice the others' costs:** 35 of 2,100 transactions timed out. Its backlog is replication that no commit waits for, so no window sees it. Slowing every node to the longest loop delay would let one flooded node throttle the cluster.
 - **Photos of 600 KB on 10 Mb/s** were measured only before values were staged: 93 to 102% goodput over 24 s, with 0 to 0.5% timeouts.

@@ -74,6 +74,6 @@ The answer to the client's hello now runs on a worker, on memory BIOs, so that t
 
 The loop's time for a connection with one request fell from 654 to 302 us, and from 581 to 305 with a ticket (700 connections, one run each on busy CPUs). The total is no lower, so it helps only where another core is free.
 `drill small-sites` with 9,000 connections, on 12 cores shared with a test run, failed once with each build and so decides nothing. With workers it was overloaded from its first phase, and 73% of the transactions succeeded.
-Without, 20% did, and none for the last 50 s; that collapse was not examined. Peers' and clients' handshakes stay on their loops.
+Without, 20% did, and none for the last 50 s; [the load generator had collapsed](generator-collapse.md). Peers' and clients' handshakes stay on their loops.
 
 `ClientQueuesRequestsBeyondItsConnectionLimit` had relied on 20 handshakes ending before 100 requests did. It now holds the first 20 responses, and also requires that no other request is answered meanwhile.
