@@ -35,6 +35,7 @@ Why Twinstore is built as it is: the options, their numbers, and what failed. Al
 - [Data growth and other paths](measurements/other-paths.md)
 - [Performance of 0.1.0](measurements/performance-0.1.md)
 - [The commit log on one machine](measurements/performance-0.2.md)
+- [Promise check of 4027901](measurements/promise-check-4027901.md)
 - [Promise check of 61338ab](measurements/promise-check-61338ab.md)
 - [Promises checked at 8119561 and debe9b4](measurements/promise-check-8119561.md)
 - [Promises checked at ceaabed and after its fixes](measurements/promise-check-ceaabed.md)

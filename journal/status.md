@@ -1,74 +1,86 @@
 # Status
 
-Model-written, for the code at 2b08c82. The version is 0.3.0-dev; nothing has been released since 160e5a6. [known-issues.md](../docs/known-issues.md) lists the open bugs.
-No known bug loses an acknowledged write.
+Model-written. The version is 0.3.0-dev; nothing has been released since 160e5a6. [known-issues.md](../docs/known-issues.md) lists the open bugs.
+No known bug loses an acknowledged write. **The speed goals are missed,** except that a rebuild fills the link.
 
 ## Done since 160e5a6
 
 | Area | Result |
 |---|---|
-| Exactly once | [One rule](decisions/exactly-once.md) in the node, the restore, three clients and the command. Disk format 5. |
-| Losses and wrong answers | W1 to W10 are fixed, and so are those of the former README, except E9 and the remainders of U12 and N31, which are limits with their arguments. |
-| Backups | They [distrust their store](decisions/backup-store-trust.md), and have [one format](decisions/backup-single-format.md). |
+| Losses and wrong answers | [One rule for exactly once](decisions/exactly-once.md), [settings in the map](decisions/cluster-settings.md), backups that [distrust their store](decisions/backup-store-trust.md), and W1 to W10. E9 and the remainders of U12 and N31 are limits. |
 | Sick site | [Suspension, trial and return](decisions/sick-site.md). Throttled disks fail no commit, against 89 to 100% before. |
-| Settings and clients | [Settings in the map](decisions/cluster-settings.md), two roles, `/readyz`, clients that stay spread, scans that survive restarts. |
-| Commit path | The second sync is [deleted](decisions/one-sync.md). Nothing else has begun. |
-| Tests | Data of 160e5a6 is archived. `make test` took 603 and 616 s on a loaded machine with a warm compiler cache, against 1,038 s; a cold build adds about 170 s. |
+| Second failures | Volumes [exclude a dead commit log](decisions/dead-commit-log.md). Three witnesses, and [changes of the controllers](decisions/changing-controllers.md) on a running cluster. |
+| Overload | A [latency window](decisions/counter-window.md) for counters. |
+| Commit path | [One sync](decisions/one-sync.md), the [partner commit](decisions/partner-commit.md), [less work per transaction](decisions/commit-path-work.md), and a lower [idle cost](decisions/idle-cost.md). A fixed tick, few coordinators, a flat encoding and [io_uring](decisions/log-writes.md) were measured or estimated, and not adopted. |
+| Storage | [A database per volume generation](decisions/volume-files.md), outcomes in files by age, reserved space, [one read per lookup](decisions/lookups.md), [staged values](decisions/staged-values.md), a [segment index](decisions/segment-index.md), and a sizing page. |
+| Layout | `scan/`, `feed/`, `import/`, `upgrade/`, a list of public client headers, and `CellDatabase` split by job. |
 
 ## Figures
 
-| Measure | 160e5a6 | Now | Method |
-|---|---|---|---|
-| p50 / p99 at 2,000 tx/s, ms | 16.3 / 33 | 14.9 / 20 | [Three alternating runs](measurements/cost-of-names-and-one-sync.md) |
-| Median commit at 2,000 tx/s, ms (gate 8) | 11.9 | 10.3 | The same |
-| p50 at 18,000 tx/s, ms | 52 | 49, within the noise | The same |
-| Service gap, 8 nodes, 2,000 tx/s | | 0.43 to 0.46 s | `drill site-failover`, all 7 scenarios, once each |
-| Lines in `src/` | 67,400 | 70,300 | |
+The linked files have the methods. Only the first three rows come from three alternating runs on an otherwise idle machine.
 
-The rate against PostgreSQL and the rebuild were not measured again: 1.0x, and a counter p99 of 1.3 to 6 times healthy.
+| Measure | Before | Now | Gate | Source |
+|---|---|---|---|---|
+| Highest rate for 20 s, against PostgreSQL | 0.65x | **0.9x** | 1.8x | [bb15d4e](measurements/commit-path-against-postgresql.md); the ranges overlap |
+| CPU per transaction at that rate, us | 1,305 to 1,691 | **907 to 1,496** | 600 | The same |
+| Realistic case, tx/s | 4,013 to 4,580 | 5,291 and 5,712 | | The same. PostgreSQL's figure is no basis for a ratio. |
+| Median commit at 2,000 tx/s, ms | 8.6 | 4.9 | 8 | [Two runs](decisions/partner-commit.md), with two other changes and disks in memory. No gain on 48 virtual machines. |
+| Idle CPU of 48 nodes, cores | 3.7 to 4.6 | 2.24 to **2.54** | 2.5 | [Idle cost](decisions/idle-cost.md) |
+| Site's failover, 48 machines, s | 0.79 | 0.63 | 1 in each of five | [One loss each](measurements/where-the-time-goes.md) |
+| Rebuild of 99 GB, 48 machines, s | 136 | 95 | 95 (limit 79) | The same |
+| Counter p99 in a rebuild, against healthy | 3.3x | 1.49x | 1.5x (target **1.25x**) | [One run](decisions/link-window.md) at 200 Mb/s |
+| Goodput at 2x and 5x the CPUs' capacity | | **83% and 71%**, once 77% and 38% | 90% | [Two runs](decisions/counter-window.md), on [shared cores](decisions/generator-collapse.md#why-drill-surge-varies) |
+| Commits that fail without a log's four disks | 34.9% | 0% | | [Dead commit log](decisions/dead-commit-log.md) |
+| Device reads per present; absent key | 3.5; 1.2 | 1.00; 0.008 | 1.2; 0.1 | [Lookups](decisions/lookups.md) |
+| MB rewritten to expire outcomes, per volume-hour | 15 to 863 | 0.001 | 5 | [Sizing](../docs/sizing.md#measurements) |
+| Share of a volume read to drop it | 100% | 0.03% or less; 0.8% of a small one | 1% | The same, and [volume files](decisions/volume-files.md) |
+| Device bytes per photo byte | 14.2 | 4.43, but 6.2 on 48 machines | 5 | [Staged values](decisions/staged-values.md). One upload takes 3.3 ms instead of 2.4. |
+| Bytes read per byte of catch-up | 17 | 1.2 to 2.8 | | [Segment index](decisions/segment-index.md) |
+| Lines in `src/` | 67,400 | **80,600** | Fewer | |
 
 ## Checks
 
 | Check | Code | Result |
 |---|---|---|
-| 20,000 new simulator seeds, from 3,000,000, all with the exactly-once workload | 709886b | **One failure:** [N40](bugs/bug-N40-drifting-clocks-delay-scans.md), slow scans under clock drift. No wrong answer. |
-| 27 planted removals of the exactly-once rule, and that of the recovered add | 2b08c82 | All caught, by a loop over `plant_bugs.py`'s functions. The other planted bugs were not run together. |
-| The [independent history check](measurements/promise-check-61338ab.md), repeated with a new seed | 2621b3b | 8 scenarios and 25,912 commits, no violation. Where a site was destroyed during the other's suspension or trial, `accept-loss` lost 240 single-site commits, as documented. |
-| `drill sick-site`, 6 of 23 scenarios on a new seed | 2b08c82 | No counter transaction failed from 10 s after the fault, or during the return. All 23 had passed once earlier, 9 of them only after failing on shared CPUs. |
-| `drill chaos` for 90 s; the demo | 2621b3b; 709886b | Both pass. |
-| The reproductions of table W | 709886b | 11 of 11 pass unchanged. |
-| All reproductions but the 11 of overload | 709886b | 139 of 158 pass; see below. |
+| [Independent history check](measurements/promise-check-4027901.md) | 4027901 | 257,381 commits, no violation. One early expiry of a feed token, with one copy per site, is unexplained. |
+| Independent reading of the protocol | | No loss. It found a scan that never ended, which is fixed. |
+| Independent reading of the storage | | **Two losses after I/O errors in the new layout,** fixed in 582d20f with tests. 1a3e65c closes two more suspicions, without a failing test. |
+| [Review of the changed tests](measurements/changed-tests-since-8590064.md) | | Nine had become weaker, and are repaired. |
+| 6,000 new simulator seeds, from 5,000,000 | 9c92848 | All pass. The gate is 20,000. |
 
-Of the other 19 reproductions, 8 show open bugs (F2, F3, G1, G2, G3). Four need an approved change, and pass as copies: a weaker durability at a site's loss, `/readyz` for `/healthz`,
-a chunk's file name, and a commit moved before the restore that now blocks it. Three are outdated, two need the programs of 0ede9cc, and one lacked `protoc-gen-go`.
-`webhook_misses_escalation` failed its set-up beside other labs, and passed alone.
-
-Independent checks found [one lost update](bugs/bug-L17-recovered-add-keeps-version.md) and [eight faults of exactly once](measurements/exactly-once-check-09c68b7.md), one of them a new silent loss. All but a misleading message are fixed.
-The fixes changed what two models and the audit accept under a shared keyspace name. A second reader found that two of them counted refused requests as rivals; both are stricter now.
+The sanitizers, real Amazon S3 and etcd 3.5 were not run.
 
 ## Missed gates
 
 | Gate | State |
 |---|---|
-| `src/` shrinks with the fixes of losses | It grew by 2,900 lines in all. Exactly once lost about 1,100; backups, scans, the site verdict and settings added more. No code for old programs was found to remain. |
-| 20,000 seeds pass | One fails (N40). |
-| Failure detection is simpler | One comparison and one backoff, but 1,343 lines against 1,418, 700 more for the site verdict, and as many constants. |
-| A dead commit log (F2), three witnesses (F3) | Not begun. |
-| Flat goodput (F4, U9) | The simulator has a CPU model. [A prototype](decisions/counter-window.md) roughly doubled goodput on a full link, missed the gate, and is not adopted. The rebuild cases were not examined. |
-| The sick site without spare CPU | A failing trial ends late, and fails up to 13% of counters. U4 remains for single large commits. Not run on 48 nodes or hard disks. |
-| Deterministic tests | No fake etcd member, and no pause of RocksDB's jobs: 1,171 overloaded runs had no failure. Lab tests still use real time. |
+| 1.8 times PostgreSQL, 600 us | Stalls of 100 to 240 ms, whose cause is not known, set the rate. The best step of 5 s was 21,707 tx/s. |
+| Every core; reads from the nearest copy | Not begun. One loop per node is the ceiling on 48 machines. |
+| Four nodes a site, 20,000 connections | The one run had a gap of 4.4 s and 2,900 failed transactions. With 9,000 connections, [5 of 8 runs pass](decisions/generator-collapse.md#the-gate), over three set-ups of the generator. |
+| Flat goodput (U9, F4) | Refusals cost too much CPU; with mostly lookups, a node far over its capacity serves 10%. `SurgeKnownIssue` and the `IsExpectedTo` tests hold the gate. |
+| No failure at a site's loss under 20,000 lookups a second | **F9 is probably a regression** of the latency window: 396 counter transactions failed on 48 machines, against none before. |
+| A full disk only refuses | S7 and U6 are open; S8, S28 and G3 are narrower. Storing photos at full rate still evicts disks. |
+| `src/` shrinks; simpler failure detection | It grew by 13,200 lines, and detection has as many constants. |
+| Deterministic tests in 10 minutes | Lab tests still use real time. A fresh clone took 13 minutes on a loaded machine. |
 
 ## Next
 
-1. The layout's moves, before branches diverge. `src/node/old_outcomes.cc` and `src/client/backup_directory.cc` belong in `src/upgrade/`. The backup-only fields are still in the public messages.
-2. F2, F3 and F4; commit path steps 1 and 2; storage. The benchmark and `lab/workload` should send an outcome key, which saves a volume per commit.
-3. The journal's pages of lessons.
+1. F9, since it fails counters in the main job. Then the stalls, several loops per node, and reads from the nearest copy.
+2. Recovery: rebuild by files, backup and restore on every node, and growth.
+3. Applications and operators; the manual; the journal's pages of lessons.
 
 ## Leads
 
+- **The stalls.** Six nodes at 12,000 tx/s for 24 s stalled only in the first step after a jump of the rate (130 to 520 ms), on a disk and in memory alike. In one run on the benchmark machine,
+  p99 was 238 ms on its disk and 51 ms in memory, with unequal steal. We suspect device bytes: 63 KB for each 18 KB of log, from zero-filling and flushes. Profile-guided builds are untried.
+- A storage batch that both drops a generation and carries large cells would be mishandled. No caller builds one.
+- An observer's old acknowledgement might count after a forced recovery. That is from reading, and was not reproduced.
+- Old tables' file checksums are no longer verified before their migration; their block checksums are.
+- `DelayTest.SlowDisksInBothSites*`, `RebuildLoadTest` and `ReturningSiteDelaysFewCounters` have thin margins.
+- The rvalue overloads of `send` and `send_to_owner` no longer save a copy, and can go.
 - When all disks slowed to 700 ms one group after another, commit logs stayed on one copy for at least 20 s (one run, on a loaded machine). A disk on trial may never pass while all are slow.
 - A restore can forget a failed attempt, so a delayed duplicate of it may commit after the name is freed. `docs/api.md` states this.
 - A token that may write a whole keyspace can abort another office's helper there, if that has the default outcome key.
 - For 27 hours after an upgrade, any unavailable volume can fail a helper.
-- The exactly-once model has no deletes, shared records, continuous backups or old outcomes. Real Amazon S3, `follow_runbooks.py` as a whole and the sanitizers were not run.
-- A change of a proto rebuilds nearly everything, at about 50 core-minutes. Precompiled third-party headers saved 25% in `src/` and 55% in a test, in single timings.
+- The exactly-once model has no deletes, shared records, continuous backups or old outcomes.
+- A change of a proto rebuilds nearly everything, at about 50 core-minutes.

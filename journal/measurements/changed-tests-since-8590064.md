@@ -49,3 +49,6 @@ Nine changes weakened a test. Another model made and ran the repairs, and wrote 
 ## Documents
 
 The README calls nothing fixed. `docs/known-issues.md` omits the rest of S8, and says that scripts or tests show its issues, which is not so for F4. Both are corrected.
+
+A second model then read the later changes, without running them, and accepted all: the repair of row 8, 41280bf, 114a256, the wait in `fault_test.cc` of 1a3e65c, and the generator's queue of arrivals.
+It noted that service gaps use call times, so a saturated generator can understate one by its wait in that queue.

@@ -58,7 +58,8 @@ Once the reader had been current 4 s earlier, a site had been destroyed and rebu
 Nine attempts to reproduce the first case failed. A possible cause, from reading `src/controller/member_selection.cc`: a replacement that was built from a snapshot becomes
 the owner, and the original copy is then dropped as surplus with its log.
 
-Three reports of the checker were its own errors. Each was corrected, and the final run used the seed of the last two.
+Three reports of the checker were its own errors. Each was corrected, and the final run used the seed of the last two. A second model accepted the corrections, though the third's history had been overwritten.
+The checker counts restarts of the feed, and does not fail on them.
 
 | Report | Cause | Correction |
 |---|---|---|
