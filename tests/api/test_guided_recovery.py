@@ -310,9 +310,7 @@ class LostCommitLogTest(RecoveryTestCase):
         self.assertEqual(status["summary"]["healthyCount"], 3)
         self.assertIn(log["id"], next(disk for disk in status["disks"] if disk["name"] == disks[0])["commitLogs"])
         self.assertEqual(get_finding(status, "RECOVERY_WAITING")["names"], disks)
-        self.assertRegex(
-            self.run_command("volume show 3"), f"(?s)hold locks.*waits for these commit logs: {log['id']}"
-        )
+        self.assertRegex(self.run_command("volume show 3"), f"(?s)hold locks.*waits for these commit logs: {log['id']}")
         self.assertRegex(self.run_command(f"volume show {log['id']}"), f"{log['homeNode']} +critical .*{disks[0]}")
         self.assertIn(
             f"1 commit logs have no in-sync copy at the other site: {log['id']}",
