@@ -46,7 +46,14 @@ The linked files have the methods. Only the first three rows come from three alt
 | Independent reading of the protocol | | No loss. It found a scan that never ended, which is fixed. |
 | Independent reading of the storage | | **Two losses after I/O errors in the new layout,** fixed in 582d20f with tests. 1a3e65c closes two more suspicions, without a failing test. |
 | [Review of the changed tests](measurements/changed-tests-since-8590064.md) | | Nine had become weaker, and are repaired. |
-| 6,000 new simulator seeds, from 5,000,000 | 9c92848 | All pass. The gate is 20,000. |
+| The same history check, with a new seed | dc4def2 | 8 scenarios and 31,325 commits, no violation. |
+| 6,000 new simulator seeds, from 5,000,000 | 9c92848 | All pass. |
+| 20,000 new seeds, from 6,000,000 | dc4def2 | **Two fail.** 6004929 was [a mistake of the simulated store](bugs/simulator-bugs.md#in-the-simulator). 6003415 is a late reply (U15), perhaps from a change of clock drift between two timers. |
+| All reproductions but the 11 of overload | dc4def2 | 138 of 158 pass; see below. |
+
+Of the other 20 reproductions, five show documented behavior (G1, U14 twice, E10's remainder, and a resend's weaker durability). Fifteen gave no valid verdict, and were not adapted:
+five read the old layout of a disk, four need an approved change of the API, two need the programs of 0ede9cc, one lacks `protoc-gen-go`, and one cannot stop a commit log any more.
+`rebuild-overflow-fails-whole-site` is refused space in its set-up, and `recover-merges-histories` was refused `controller recover` at a load average of about 60. A copy that prints the reason then passed, so the reason is unknown.
 
 The sanitizers, real Amazon S3 and etcd 3.5 were not run.
 
@@ -54,6 +61,7 @@ The sanitizers, real Amazon S3 and etcd 3.5 were not run.
 
 | Gate | State |
 |---|---|
+| 20,000 seeds pass | U15 is open. The seeds were not repeated after the simulated store's correction. |
 | 1.8 times PostgreSQL, 600 us | Stalls of 100 to 240 ms, whose cause is not known, set the rate. The best step of 5 s was 21,707 tx/s. |
 | Every core; reads from the nearest copy | Not begun. One loop per node is the ceiling on 48 machines. |
 | Four nodes a site, 20,000 connections | The one run had a gap of 4.4 s and 2,900 failed transactions. With 9,000 connections, [5 of 8 runs pass](decisions/generator-collapse.md#the-gate), over three set-ups of the generator. |
@@ -74,6 +82,7 @@ The sanitizers, real Amazon S3 and etcd 3.5 were not run.
 - **The stalls.** Six nodes at 12,000 tx/s for 24 s stalled only in the first step after a jump of the rate (130 to 520 ms), on a disk and in memory alike. In one run on the benchmark machine,
   p99 was 238 ms on its disk and 51 ms in memory, with unequal steal. We suspect device bytes: 63 KB for each 18 KB of log, from zero-filling and flushes. Profile-guided builds are untried.
 - A storage batch that both drops a generation and carries large cells would be mishandled. No caller builds one.
+- Trimming ignores epochs, so a copy with an unusable base might lose entries of its new lineage. Whether such a copy can acknowledge appends was not checked.
 - An observer's old acknowledgement might count after a forced recovery. That is from reading, and was not reproduced.
 - Old tables' file checksums are no longer verified before their migration; their block checksums are.
 - `DelayTest.SlowDisksInBothSites*`, `RebuildLoadTest` and `ReturningSiteDelaysFewCounters` have thin margins.

@@ -47,6 +47,9 @@ void SimulatedStore::fail(const char* error) {
   lifetime_.reset();
   const size_t kept_count = random_.draw_index(log_writes_.size() + 1);
   for (size_t index = 0; index < kept_count; ++index) persist_log_write(log_writes_[index]);
+  for (const auto& [volume, log] : disk_.image_.logs) {
+    if (find_log(volume) != nullptr) runs_at_failure_[volume] = log.get_runs();
+  }
   for (CellOperation& operation : cell_operations_) {
     if (operation.write) unflushed_writes_.push_back(std::move(*operation.write));
   }
@@ -198,6 +201,10 @@ const VolumeLog* SimulatedStore::find_log(VolumeId volume) const {
 }
 
 std::vector<LogRun> SimulatedStore::get_runs(VolumeId volume) const {
+  if (error_) {
+    const auto found = runs_at_failure_.find(volume);
+    return found == runs_at_failure_.end() ? std::vector<LogRun>{} : found->second;
+  }
   const VolumeLog* log = find_log(volume);
   return log == nullptr ? std::vector<LogRun>{} : log->get_runs();
 }
