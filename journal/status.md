@@ -49,7 +49,12 @@ The linked files have the methods. Only the first three rows come from three alt
 | The same history check, with a new seed | dc4def2 | 8 scenarios and 31,325 commits, no violation. |
 | 6,000 new simulator seeds, from 5,000,000 | 9c92848 | All pass. |
 | 20,000 new seeds, from 6,000,000 | dc4def2 | **Two fail.** 6004929 was [a mistake of the simulated store](bugs/simulator-bugs.md#in-the-simulator). 6003415 is a late reply (U15), perhaps from a change of clock drift between two timers. |
+| 20,000 new seeds, from 7,000,000 | 92a01f2 | **Two fail, and are not fixed;** see below. |
 | All reproductions but the 11 of overload | dc4def2 | 138 of 158 pass; see below. |
+
+Seed 7014065 reports an in-sync disk without a committed entry. By its trace the checker is wrong: two transactions with one id and different outcome keys got one timestamp in two logs,
+and `InvariantChecker::check_acknowledgement` took the other one's record. The acknowledged record had all four acknowledgements. The checker should match the outcome key too. No second reader has seen this,
+and the manual was not found to say whether two transactions may share a version. Seed 7005694 stays `HEALTH_DEGRADED` (U16) while the map's revision keeps rising.
 
 Of the other 20 reproductions, five show documented behavior (G1, U14 twice, E10's remainder, and a resend's weaker durability). Fifteen gave no valid verdict, and were not adapted:
 five read the old layout of a disk, four need an approved change of the API, two need the programs of 0ede9cc, one lacks `protoc-gen-go`, and one cannot stop a commit log any more.
@@ -61,13 +66,15 @@ The sanitizers, real Amazon S3 and etcd 3.5 were not run.
 
 | Gate | State |
 |---|---|
-| 20,000 seeds pass | U15 is open. The seeds were not repeated after the simulated store's correction. |
+| 20,000 seeds pass | U15, U16 and seed 7014065 are open. |
 | 1.8 times PostgreSQL, 600 us | Stalls of 100 to 240 ms, whose cause is not known, set the rate. The best step of 5 s was 21,707 tx/s. |
 | Every core; reads from the nearest copy | Not begun. One loop per node is the ceiling on 48 machines. |
 | Four nodes a site, 20,000 connections | The one run had a gap of 4.4 s and 2,900 failed transactions. With 9,000 connections, [5 of 8 runs pass](decisions/generator-collapse.md#the-gate), over three set-ups of the generator. |
 | Flat goodput (U9, F4) | Refusals cost too much CPU; with mostly lookups, a node far over its capacity serves 10%. `SurgeKnownIssue` and the `IsExpectedTo` tests hold the gate. |
 | No failure at a site's loss under 20,000 lookups a second | **F9 is probably a regression** of the latency window: 396 counter transactions failed on 48 machines, against none before. |
 | A full disk only refuses | S7 and U6 are open; S8, S28 and G3 are narrower. Storing photos at full rate still evicts disks. |
+| A new mechanism deletes the old one | The partner commit stands beside the former path, which busy nodes take. Staged values stand beside inline ones, and the old disk layout is read for its migration. No search for leftover rules and constants was made. |
+| Each change's own gain | The partner commit was timed with two other changes, and the parts of the counter window only together. |
 | `src/` shrinks; simpler failure detection | It grew by 13,200 lines, and detection has as many constants. |
 | Deterministic tests in 10 minutes | Lab tests still use real time. A fresh clone took 13 minutes on a loaded machine. |
 
