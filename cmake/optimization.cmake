@@ -17,8 +17,11 @@ target_link_libraries(twinstore PRIVATE bz2 gflags lz4 snappy z)
 
 # ThinLTO covers the libraries that a commit passes through. Their objects also hold machine code, which all other
 # programs link at the usual speed.
-foreach(name proto common disk storage cluster replication transaction admission net node)
-  target_compile_options(twinstore_${name} PRIVATE -flto=thin -ffat-lto-objects)
-endforeach()
-target_link_options(twinstore PRIVATE -flto=thin LINKER:--fat-lto-objects
-  LINKER:--thinlto-cache-dir=${PROJECT_BINARY_DIR}/lto-cache,--thinlto-cache-policy=cache_size_bytes=500m)
+option(TWINSTORE_LTO "Link twinstore with ThinLTO. Turn it off for faster incremental builds." ON)
+if(TWINSTORE_LTO)
+  foreach(name proto common disk storage cluster replication transaction admission net node)
+    target_compile_options(twinstore_${name} PRIVATE -flto=thin -ffat-lto-objects)
+  endforeach()
+  target_link_options(twinstore PRIVATE -flto=thin LINKER:--fat-lto-objects
+    LINKER:--thinlto-cache-dir=${PROJECT_BINARY_DIR}/lto-cache,--thinlto-cache-policy=cache_size_bytes=500m)
+endif()
