@@ -203,8 +203,11 @@ v1::Durability InvariantChecker::measure_durability(VolumeId volume, LogPosition
 }
 
 void InvariantChecker::check_acknowledgement(const std::string& transaction_id,
-                                             const v1::CommitResponse& response) {
+                                             const v1::CommitResponse& response,
+                                             const std::optional<std::string>& outcome_key) {
   for (const RecordId& id : transaction_records_[transaction_id]) {
+    if (outcome_key && std::ranges::count(records_.at(id).record.outcome().names(), *outcome_key) == 0)
+      continue;
     const auto [log, timestamp] = id;
     const LogPosition position = records_.at(id).position;
     // A fenced owner may have logged another attempt with the same timestamp.

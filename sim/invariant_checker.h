@@ -37,8 +37,10 @@ class InvariantChecker : public DiskObserver {
   void observe_message(const wire::PeerMessage& message);
   void check_map_update(const wire::MapUpdate& update);
 
-  // Call when a client learns that `transaction_id` committed.
-  void check_acknowledgement(const std::string& transaction_id, const v1::CommitResponse& response);
+  // Call when a client learns that `transaction_id` committed. Transactions with different outcome keys may
+  // share an id and a version. `outcome_key` may be absent only if the id is unique.
+  void check_acknowledgement(const std::string& transaction_id, const v1::CommitResponse& response,
+                             const std::optional<std::string>& outcome_key = std::nullopt);
   // `status` may count only copies that were really usable at some time since `evidence_time`.
   void check_status(const v1::GetStatusResponse& status, Time evidence_time);
 

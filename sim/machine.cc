@@ -61,6 +61,7 @@ void Machine::set_clock_drift(double drift) {
   TWINSTORE_CHECK(std::abs(drift) <= kMaxClockDrift);
   clock_origin_ = now();
   true_origin_ = world_.now();
+  world_.scale_timers(*this, (1 + clock_drift_) / (1 + drift));
   clock_drift_ = drift;
 }
 
@@ -111,11 +112,7 @@ uint64_t Machine::get_wall_micros() const {
 void Machine::schedule(Duration delay, Task task) {
   const Duration true_delay = std::chrono::duration_cast<Duration>(delay / (1 + clock_drift_)) +
                               world_.get_random().draw_duration(1us, kMaxTimerSlack);
-  world_.schedule_on(*this, true_delay, [this, due_time = now() + delay, task = std::move(task)]() mutable {
-    // A timer never fires early, even if the clock has slowed down meanwhile.
-    if (now() < due_time) return schedule(due_time - now(), std::move(task));
-    task();
-  });
+  world_.schedule_timer(*this, true_delay, std::move(task));
 }
 
 void Machine::store(std::string value) {

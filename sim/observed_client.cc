@@ -92,7 +92,7 @@ void ObservedClient::send_call(Call call, const std::string& origin, HttpRequest
         if (world_.is_tracing())
           world_.trace("{} to {}: {}", transaction.get_name(), origin, sent.describe());
         if (sent.reply == ExactlyOnceModel::Reply::kCommitted && sent.kind == Call::Kind::kCommit)
-          cluster_.get_checker().check_acknowledgement(transaction.id, *result);
+          cluster_.get_checker().check_acknowledgement(transaction.id, *result, transaction.outcome_key);
         done(std::move(response));
       });
 }

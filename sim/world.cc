@@ -44,6 +44,18 @@ void World::schedule_on(Machine& machine, Duration delay, Task task) {
   add_event(delay, {&machine, machine.get_process_number(), std::move(task)});
 }
 
+void World::schedule_timer(Machine& machine, Duration delay, Task task) {
+  add_event(delay, {&machine, machine.get_process_number(), std::move(task), true});
+}
+
+void World::scale_timers(const Machine& machine, double factor) {
+  for (EventKey& key : heap_) {
+    if (const Event& event = events_[key.slot]; event.is_timer && event.machine == &machine)
+      key.time = now_ + std::chrono::ceil<Duration>((key.time - now_) * factor);
+  }
+  std::ranges::make_heap(heap_, std::greater{});
+}
+
 void World::add_event(Duration delay, Event event) {
   if (free_slots_.empty()) {
     free_slots_.push_back(events_.size());

@@ -39,6 +39,10 @@ class World {
   void schedule(Duration delay, Task task) { add_event(delay, {.task = std::move(task)}); }
   // The task runs in the machine's current process: late if that is paused, and never if it crashes.
   void schedule_on(Machine& machine, Duration delay, Task task);
+  // As schedule_on(), for a delay that follows the machine's clock.
+  void schedule_timer(Machine& machine, Duration delay, Task task);
+  // Multiplies the remaining delay of each timer of `machine` by `factor`.
+  void scale_timers(const Machine& machine, double factor);
   // The task runs in whichever process the machine has after `delay`, if any.
   void schedule_on_any_process(Machine& machine, Duration delay, Task task) {
     add_event(delay, {&machine, std::nullopt, std::move(task)});
@@ -78,6 +82,7 @@ class World {
     Machine* machine = nullptr;
     std::optional<uint64_t> process_number;
     Task task;
+    bool is_timer = false;
   };
   // The heap holds small keys, so that sifting moves no task.
   struct EventKey {

@@ -32,6 +32,8 @@ but makes the last copy unreadable while it lives. Reading it was judged more us
 |---|---|---|
 | 58, 253, 617, 1650, 1704, 1754, 1761, 2997 | The status check required a copy to be in sync and running at one instant. In seed 58, the only one traced, a copy was promoted 26 ms after its node paused, on a valid report. | The check tracks the two conditions separately. All eight passed afterwards. With bug 8 it also began to allow a map 5 s old instead of 3 s, since a leader trusts its map for 4 s. |
 | 6004929 | A commit log was recovered without two committed entries. After its device was replaced, and before the node noticed, the simulated store's `get_runs` read the new, empty device, so the copy that the node kept in memory (L18) ended early. The real store answers from a catalog in memory, which keeps every unapplied entry. | A failed store keeps its runs. The product is unchanged. A second model accepted this from reading the real store. |
+| 6003415 (U15) | A node seemed to answer after its deadline. Its timer was set while its clock ran 5% slow, and kept its true delay when the clock became faster, so it fired about 65 ms late. The deadline check's timer was older, and was on time. | A change of the rate rescales the machine's pending timers. `TimersFollowAChangeOfTheClockRate`. |
+| 7014065 | An in-sync disk seemed to lack a committed entry. Two transactions with one id and different outcome keys got one timestamp in logs 100003 and 100004, and the checker took the other one's record. A second model confirmed from the trace that the entry node had all four acknowledgements of the right one. | The checker matches the outcome key too, which also keeps one transaction's record from vouching for the other. [The backup had the same mistake](bug-B65-adds-with-equal-id-and-version.md). |
 | 1228, 1460, 1865, 19965 | A site was destroyed while another fault got the other site evicted. No recovery can prove that nothing was acknowledged in between, so the volumes wait, as designed. | A site is destroyed only from a healthy state, and other faults pause until the failover is decided. `docs/guarantees.md` states the limit. |
 
 ## Weaknesses seen on the way

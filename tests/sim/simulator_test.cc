@@ -49,6 +49,36 @@ TEST(Simulator, ReportsAnAcknowledgementThatNoDiskSupports) {
   EXPECT_THAT(scenario.get_world().get_violation().value_or(""), HasSubstr("durability"));
 }
 
+TEST(Simulator, ReportsAnAcknowledgementThatOnlyAnotherOutcomeKeySupports) {
+  Scenario scenario;
+  v1::CommitRequest request = make_put("shared", "north/x", "x");
+  request.set_outcome_key("north/office1");
+  const Result<v1::CommitResponse> response = scenario.commit(request);
+  ASSERT_TRUE(response);
+  InvariantChecker& checker = scenario.get_cluster().get_checker();
+  checker.check_acknowledgement("shared", *response, "north/office1");
+  EXPECT_FALSE(scenario.get_world().get_violation());
+  checker.check_acknowledgement("shared", *response, "north/office2");
+  EXPECT_THAT(scenario.get_world().get_violation().value_or(""), HasSubstr("durability"));
+}
+
+TEST(Simulator, TimersFollowAChangeOfTheClockRate) {
+  for (const double drift : {-kMaxClockDrift, kMaxClockDrift}) {
+    World world(1, TraceLevel::kOff);
+    Machine machine(world, 1, "node", kNorth);
+    machine.start_process();
+    machine.set_clock_drift(drift);
+    const Time due_time = machine.now() + 3s;
+    Time fire_time{};
+    machine.schedule(3s, [&] { fire_time = machine.now(); });
+    world.run_for(1s);
+    machine.set_clock_drift(-drift);
+    world.run_for(3s);
+    EXPECT_GE(fire_time, due_time) << "drift " << drift;
+    EXPECT_LT(fire_time, due_time + 1ms) << "drift " << drift;
+  }
+}
+
 TEST(Simulator, ReportsAStatusThatCountsAFailedDisk) {
   Scenario scenario;
   const Result<v1::GetStatusResponse> status = scenario.get_status();
