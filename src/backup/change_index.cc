@@ -99,9 +99,9 @@ Result<std::unique_ptr<ChangeIndex>> ChangeIndex::create(const std::filesystem::
 Result<> ChangeIndex::add_change(const v1::Change& change) {
   rocksdb::WriteOptions options;
   options.disableWAL = true;
-  // Adds of different transactions may share a version.
-  const std::string key = fmt::format("{}{}{:016x}{}", encode_key(change.record().key()), '\0',
-                                      change.commit_version(), change.transaction_id());
+  // Adds of different transactions may share a version, and with different outcome keys also an id.
+  const std::string key = fmt::format("{}{}{:016x}{:016x}", encode_key(change.record().key()), '\0',
+                                      change.commit_version(), change_count_++);
   return check_status(database_->Put(options, key, change.SerializeAsString()));
 }
 

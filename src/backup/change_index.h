@@ -22,7 +22,7 @@ class ChangeIndex {
   static Result<std::unique_ptr<ChangeIndex>> create(const std::filesystem::path& parent_directory);
   ~ChangeIndex();
 
-  // Adding a change twice has the effect of adding it once.
+  // Call once for each change of one feed. Changes with an equal key and version keep their order.
   Result<> add_change(const v1::Change& change);
   Result<> read_changes(const KeyRange& range, const ChangeHandler& handle_change) const;
 
@@ -31,6 +31,7 @@ class ChangeIndex {
 
   std::filesystem::path directory_;
   std::unique_ptr<rocksdb::DB> database_;
+  uint64_t change_count_ = 0;
 };
 
 // Turns `record` into its state after `change`. Applied in order of commit version, adds need their deltas,

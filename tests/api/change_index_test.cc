@@ -39,5 +39,24 @@ TEST(ChangeIndexTest, FilesHoldNoPlainKeyOrValue) {
   EXPECT_EQ(read_count, kChangeCount);
 }
 
+TEST(ChangeIndexTest, KeepsAddsThatShareATransactionIdAndAVersion) {
+  const TemporaryDirectory directory;
+  const auto index = ChangeIndex::create(directory.get_path()).value();
+  v1::Change change;
+  change.mutable_record()->set_key("state/total");
+  change.set_transaction_id("payment-17");
+  change.set_commit_version(100);
+  change.set_delta(5);
+  ASSERT_TRUE(index->add_change(change));
+  ASSERT_TRUE(index->add_change(change));
+
+  v1::Record record;
+  ASSERT_TRUE(index->read_changes(KeyRange::from_prefix("state/"), [&](const v1::Change& stored) {
+    apply_change(stored, record);
+    return Result<>();
+  }));
+  EXPECT_EQ(record.value().integer(), 10);
+}
+
 }  // namespace
 }  // namespace twinstore
