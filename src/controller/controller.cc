@@ -443,15 +443,17 @@ v1::GetStatusResponse Controller::get_status(const v1::GetStatusRequest& request
 }
 
 void Controller::handle_admin_call(PeerId sender, wire::AdminCall& call) {
-  const PeerId active = peers_.find_active_controller(runtime_.now());
-  if (!is_active() && active != 0 && !is_controller(sender)) {
+  const PeerId other_active = is_active() ? 0 : peers_.find_active_controller(runtime_.now());
+  const PeerId target = call.has_ticket() ? call.ticket().controller() : other_active;
+  if (is_controller(target) && target != options_.id && !is_controller(sender)) {
     wire::PeerMessage message;
     call.set_reply_peer(sender);
     *message.mutable_admin_call() = std::move(call);
-    return transport_.send(active, Lane::kControl, std::move(message));
+    return transport_.send(target, Lane::kControl, std::move(message));
   }
   // A node sends this before a change, to find a controller that answers.
-  if (call.method() == "Ping") return send_admin_reply(sender, call, std::string());
+  if (call.method() == "Ping")
+    return send_admin_reply(sender, call, tickets_.issue_ticket().SerializeAsString());
   if (call.method() == "GetStatus" || call.method() == "ListEvents")
     return queue_read(sender, std::move(call));
   if (call.method() == "ListTokens") {
@@ -461,6 +463,11 @@ void Controller::handle_admin_call(PeerId sender, wire::AdminCall& call) {
       queue_read(sender, call);
     });
   }
+  const std::optional<Time> expiry_time = tickets_.accept_call(call);
+  if (!expiry_time) return;
+  if (other_active != 0)
+    return send_admin_reply(sender, call,
+                            make_error(ErrorCode::kUnavailable, "another controller has become active"));
   // Any token may add an audit event, which must not take the place of an operator's change.
   const size_t waiting_count = std::ranges::count_if(admin_calls_, [&](const PendingAdminCall& other) {
     return is_audit_call(other.call) == is_audit_call(call);
@@ -470,7 +477,8 @@ void Controller::handle_admin_call(PeerId sender, wire::AdminCall& call) {
         sender, call,
         make_error(ErrorCode::kResourceExhausted, "{} administrative changes are waiting", waiting_count));
   }
-  admin_calls_.push_back({sender, std::move(call), runtime_.now() + kAdminCallTimeout});
+  admin_calls_.push_back(
+      {sender, std::move(call), std::min(*expiry_time, runtime_.now() + kAdminCallTimeout)});
 }
 
 void Controller::queue_read(PeerId sender, wire::AdminCall call, bool is_map_refreshed) {
@@ -540,10 +548,13 @@ void Controller::serve_reads() {
 }
 
 void Controller::refuse_expired_admin_calls() {
-  while (!admin_calls_.empty() && runtime_.now() >= admin_calls_.front().deadline) {
-    send_admin_reply(admin_calls_.front().sender, admin_calls_.front().call,
-                     make_error(ErrorCode::kUnavailable, "no controller can change the cluster map now"));
-    admin_calls_.pop_front();
+  for (PendingAdminCall& pending : std::exchange(admin_calls_, {})) {
+    if (runtime_.now() < pending.deadline) {
+      admin_calls_.push_back(std::move(pending));
+    } else {
+      send_admin_reply(pending.sender, pending.call,
+                       make_error(ErrorCode::kUnavailable, "no controller can change the cluster map now"));
+    }
   }
 }
 

@@ -10,6 +10,7 @@
 #include "common/runtime.h"
 #include "common/state_file.h"
 #include "common/transport.h"
+#include "controller/change_tickets.h"
 #include "controller/controller_changes.h"
 #include "controller/controller_peers.h"
 #include "controller/degradation_timer.h"
@@ -151,6 +152,7 @@ class Controller : public PeerHandler {
   std::optional<PreparedFailover> failover_;
   // When each node that is behind this controller's map gets the missing updates.
   std::map<NodeId, Time> map_send_times_;
+  ChangeTickets tickets_{runtime_, options_.id};
   std::deque<PendingAdminCall> admin_calls_;
   // A due routine plan goes before the next change.
   bool has_applied_call_since_plan_ = false;

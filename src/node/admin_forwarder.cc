@@ -15,7 +15,7 @@ constexpr Duration kRetryInterval = 300ms;
 // longer. Other reads and unsent changes fail with kUnavailable, so that the client tries another node.
 constexpr Duration kMaxStatusWait = 2s;
 constexpr Duration kLocalStatusLifetime = 200ms;
-// No controller implements this method. Its refusal shows that the controller is reachable.
+// Its response is the wire::ChangeTicket for one change, and shows that the controller is reachable.
 constexpr std::string_view kPingMethod = "Ping";
 
 bool is_safe_to_resend(const wire::AdminCall& call) {
@@ -53,8 +53,11 @@ void AdminForwarder::forward_call(wire::AdminCall call, Time deadline, Completio
   wire::AdminCall ping;
   ping.set_method(std::string(kPingMethod));
   auto send_once = [this, call = std::move(call), deadline,
-                    done = std::move(done)](Result<std::string> reply) {
-    if (!reply && reply.error().code == ErrorCode::kUnavailable) return done(std::move(reply));
+                    done = std::move(done)](Result<std::string> reply) mutable {
+    if (!reply) return done(std::move(reply));
+    call.mutable_ticket()->ParseFromString(*reply);
+    call.mutable_ticket()->set_timeout_ms(
+        std::clamp<int64_t>((deadline - runtime_.now()) / 1ms, 0, UINT32_MAX));
     send_call(preferred_controller_, calls_.at(add_call(call, deadline, done)).call);
   };
   const Time ping_deadline = std::min(deadline, runtime_.now() + kMaxStatusWait);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/connect_protocol.h"
+
 namespace twinstore {
 
 class ModelCluster::Store : public MetadataStore {
@@ -91,7 +93,7 @@ ModelCluster::Process& ModelCluster::add_process(PeerId id) {
 
 void ModelCluster::deliver(PeerId sender, Process& receiver, wire::PeerMessage& message) {
   if (receiver.controller) return receiver.controller->handle_message(sender, message);
-  if (message.has_admin_reply()) admin_reply_ = message.admin_reply();
+  if (message.has_admin_reply()) handle_admin_reply(message.admin_reply());
   if (message.has_map_request()) receiver.follower->handle_request(sender, message.map_request());
   if (!message.has_map_update()) return;
   largest_delta_bytes = std::max(largest_delta_bytes, message.ByteSizeLong());
@@ -185,11 +187,34 @@ Duration ModelCluster::wait_until_settled() {
 }
 
 void ModelCluster::send_admin_call(const std::string& method, const google::protobuf::Message& request) {
+  wire::AdminCall call;
+  call.set_call_id(++admin_call_count_);
+  call.set_method(method);
+  call.set_request(request.SerializeAsString());
+  call.set_token_name("operator");
+  if (is_read_only_admin_method(method)) return deliver_admin_call(call);
+  wire::AdminCall ping;
+  ping.set_call_id(++admin_call_count_);
+  ping.set_method("Ping");
+  unsent_changes_[ping.call_id()] = call;
+  deliver_admin_call(ping);
+}
+
+void ModelCluster::deliver_admin_call(const wire::AdminCall& call) {
   wire::PeerMessage message;
-  message.mutable_admin_call()->set_method(method);
-  message.mutable_admin_call()->set_request(request.SerializeAsString());
-  message.mutable_admin_call()->set_token_name("operator");
+  *message.mutable_admin_call() = call;
   processes_.at(1)->transport.deliver(kFirstControllerId + 1, message);
+}
+
+void ModelCluster::handle_admin_reply(const wire::AdminReply& reply) {
+  auto change = unsent_changes_.extract(reply.call_id());
+  if (change.empty()) {
+    admin_reply_ = reply;
+    return;
+  }
+  change.mapped().mutable_ticket()->ParseFromString(reply.response());
+  change.mapped().mutable_ticket()->set_timeout_ms(UINT32_MAX);
+  deliver_admin_call(change.mapped());
 }
 
 wire::AdminReply ModelCluster::call_admin(const std::string& method,

@@ -57,6 +57,8 @@ class ModelCluster {
 
   Process& add_process(PeerId id);
   void deliver(PeerId sender, Process& receiver, wire::PeerMessage& message);
+  void deliver_admin_call(const wire::AdminCall& call);
+  void handle_admin_reply(const wire::AdminReply& reply);
   void send_report(NodeId node);
   void add_volume_reports(const ClusterMap& map, wire::NodeReport& report) const;
 
@@ -65,6 +67,9 @@ class ModelCluster {
   std::vector<wire::MapUpdate> updates_;
   std::map<PeerId, std::unique_ptr<Process>> processes_;
   std::optional<wire::AdminReply> admin_reply_;
+  uint64_t admin_call_count_ = 0;
+  // By the call id of the ping that requests their ticket.
+  std::map<uint64_t, wire::AdminCall> unsent_changes_;
 };
 
 }  // namespace twinstore

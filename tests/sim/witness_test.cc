@@ -82,6 +82,31 @@ class WitnessTest : public ScenarioTest {
   Client* administrator_ = nullptr;
 };
 
+bool is_pin_change(const Message& message) { return message.admin_call().method() == "SetQuorumPinned"; }
+
+// U16: the duplicate of a change arrived after the operator had reverted it.
+TEST_F(WitnessTest, DuplicatedChangeAppliesOnce) {
+  start_with_witnesses(3);
+  const FaultId fault = get_network().add_fault({.sources = get_cluster().list_peers(),
+                                                 .targets = get_cluster().list_peers(),
+                                                 .selector = is_pin_change,
+                                                 .duplicate_probability = 1});
+  ASSERT_EQ(set_pinned("north", true), "");
+  get_network().remove_fault(fault);
+  run_for(5s);
+  EXPECT_EQ(std::ranges::count(get_cluster().get_map().get_events(), "QUORUM_PINNED", &wire::Event::code), 1);
+  ASSERT_EQ(set_pinned("north", false), "");
+}
+
+TEST_F(WitnessTest, ChangeDoesNotStartAfterItsCallerHasTimedOut) {
+  start_with_witnesses(3);
+  const FaultId fault = hold_selected_messages(is_pin_change);
+  EXPECT_THAT(set_pinned("north", true), HasSubstr("unknown"));
+  get_network().remove_fault(fault);
+  run_for(5s);
+  EXPECT_FALSE(get_settings().has_quorum_pin());
+}
+
 TEST_F(WitnessTest, OneWitnessKeepsTheLeadership) {
   start_with_witnesses(3);
   const PeerId leader = get_leader();
