@@ -7,6 +7,7 @@
 #include "cluster/generation.h"
 #include "cluster/outvoted_copy.h"
 #include "cluster/status.h"
+#include "controller/feed_retention.h"
 #include "controller/member_evidence.h"
 #include "controller/member_selection.h"
 #include "controller/volume_size.h"
@@ -234,6 +235,8 @@ void start_epoch(PlanContext& context, wire::VolumeInfo& row, const CopyList& co
     member.set_is_in_sync(copy.is_in_sync);
     member.set_is_log_only(copy.is_log_only);
     member.set_is_leaving(copy.is_leaving);
+    member.set_join_seconds(
+        get_join_seconds(context, previous, copy.disk, copy.is_member || copy.last_full_epoch != 0));
     if (!copy.is_in_sync) member.set_last_full_epoch(copy.last_full_epoch);
     if (copy.is_in_sync ? copy.copy_start_epoch != 0 : !copy.is_log_only)
       member.set_copy_start_epoch(copy.has_data() ? copy.copy_start_epoch : config.epoch());
@@ -289,16 +292,18 @@ void record_progress(const PlanContext& context, RowEditor& row, const wire::Vol
                   }));
   }
   if (row.get().stale().empty() || !row.get().history().empty()) return;
-  if (has_target_copies(context, row.get())) return row.edit().clear_stale();
-  // Such a copy may take the space without which the volume never reaches its target.
-  const auto is_obstacle = [&](const wire::StaleCopy& stale) {
+  const bool has_target = has_target_copies(context, row.get());
+  const auto is_unneeded = [&](const wire::StaleCopy& stale) {
+    if (has_target) return !is_needed_by_feeds(context, row.get(), stale);
+    // Such a copy may take the space without which the volume never reaches its target.
     return stale.is_out_of_space() ||
            (stale.last_full_epoch() == 0 && context.view.disks[stale.disk()].is_filling);
   };
-  if (std::ranges::any_of(row.get().stale(), is_obstacle) &&
+  if (std::ranges::any_of(row.get().stale(), is_unneeded) &&
       context.placement.count_groups(list_working_in_sync_disks(context.view, row.get())) >= 2) {
-    auto& stale = *row.edit().mutable_stale();
-    stale.erase(std::remove_if(stale.begin(), stale.end(), is_obstacle), stale.end());
+    std::vector<wire::StaleCopy> kept;
+    std::ranges::remove_copy_if(row.get().stale(), std::back_inserter(kept), is_unneeded);
+    row.edit().mutable_stale()->Assign(kept.begin(), kept.end());
   }
 }
 

@@ -2,6 +2,7 @@
 #include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
+#include "controller/feed_retention.h"
 #include "sim/fault_injector.h"
 #include "tests/sim/feed_checker.h"
 #include "tests/sim/scenario_test.h"
@@ -180,8 +181,7 @@ class ChangeFeedExpiryTest : public ScenarioTest {
         [&](auto done) { reader_->read_changes(request_, {}, std::move(done)); });
   }
 
-  // Leaves the change after the token in the southern member's log only.
-  void rebuild_northern_copy_after_write() {
+  void write_after_token() {
     start_cluster(1);
     reader_ = &get_cluster().add_client(kNorth, get_cluster().list_nodes(kNorth));
     ASSERT_TRUE(put_text("before"));
@@ -190,7 +190,16 @@ class ChangeFeedExpiryTest : public ScenarioTest {
     request_.set_token(read_page().value().next_token());
     ASSERT_TRUE(put_text("after"));
     run_for(1s);
+  }
+
+  // Leaves the change after the token in the southern member's log only.
+  void rebuild_northern_copy_after_write() {
+    write_after_token();
     rebuild_copy(get_owner());
+  }
+
+  ptrdiff_t count_in_sync_members() {
+    return std::ranges::count_if(get_volume().config().members(), &wire::Member::is_in_sync);
   }
 
   void rebuild_copy(DiskId disk) {
@@ -379,6 +388,27 @@ TEST_F(ChangeFeedExpiryTest, ExpiresInAnotherHistoryWithTheSameEpochs) {
   const auto page = read_page();
   ASSERT_FALSE(page);
   EXPECT_THAT(page.error().message, testing::HasSubstr("has another history"));
+}
+
+// C87: no disk loses anything, but all members are new.
+TEST_F(ChangeFeedExpiryTest, SurvivesTheReplacementOfEveryMember) {
+  write_after_token();
+  const std::vector<DiskId> originals{get_owner(), get_south_member()};
+  for (const DiskId disk : originals) {
+    get_cluster().get_disk(disk).fail();
+    ASSERT_TRUE(
+        wait_until([&] { return !is_member(disk) && count_in_sync_members() == 2 && is_activated(); }));
+    run_for(2s);
+  }
+  get_scenario().heal_cluster();
+  ASSERT_TRUE(wait_for_full_redundancy());
+  run_for(5s);
+  ASSERT_TRUE(std::ranges::none_of(originals, [&](DiskId disk) { return is_member(disk); }));
+  expect_change();
+  EXPECT_EQ(get_volume().stale_size(), 1);
+  for (const PeerId peer : get_cluster().list_peers())
+    get_cluster().get_machine(peer).set_wall_clock_skew(kMinFeedRetention);
+  EXPECT_TRUE(wait_until([&] { return get_volume().stale().empty(); }));
 }
 
 TEST_F(ChangeFeedExpiryTest, ExpiresOnceEveryCopyLacksTheEntries) {
