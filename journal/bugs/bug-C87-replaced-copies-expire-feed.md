@@ -9,6 +9,8 @@ The logs of the two runs do not show placements, so this cause is inferred from 
 **Fix.** Each member records since when it has logged every entry. Former full copies stay as stale copies, which the feed already reads, until an in-sync member has done so for 10 minutes.
 A drain or a filling disk ends that at once.
 
+The first version made a reader wait for a kept copy that lacked its position; `IsExactOrExpiresUnderRandomFaults` caught that. Such a copy now answers that it lacks the entries.
+
 **Rejected.** Keeping the older of two surplus copies covers only the rebuilt site. Sending the log's tail with each snapshot costs link time in every rebuild, although large volumes do not need it.
 
 **Cost.** A volume that rebuilds in under 10 minutes may keep further copies for that long. If such a copy's disk is dead, a reader that needs it gets `unavailable` meanwhile, until `disk declare-lost`.

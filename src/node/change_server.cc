@@ -1,5 +1,7 @@
 #include "node/change_server.h"
 
+#include <algorithm>
+
 #include "cluster/timestamp_samples.h"
 #include "feed/change_position.h"
 
@@ -14,6 +16,13 @@ constexpr size_t kMaxLogReadBytes = size_t{512} << 10;
 constexpr Duration kWithheldReplyDelay = 100ms;
 // A feed that withholds an older change is not caught up. On a busy ledger it always withholds a newer one.
 constexpr Duration kMaxCaughtUpDelay = 100ms;
+
+// Such a copy is kept only for feeds, and will not catch up, so no reader must wait for it.
+bool is_surplus_copy(const ClusterMap& map, const wire::ChangeRead& read) {
+  const wire::VolumeInfo* volume = map.find_volume(read.volume());
+  return volume != nullptr && volume->degraded_since_seconds() == 0 && volume->history().empty() &&
+         std::ranges::count(volume->stale(), read.disk(), &wire::StaleCopy::disk) > 0;
+}
 
 }  // namespace
 
@@ -141,6 +150,8 @@ void ChangeServer::close_timestamp_if_due(VolumeId volume, HostedVolume& owner) 
 void ChangeServer::send_reply(NodeId sender, const wire::ChangeRead& read,
                               wire::ChangeReadReply reply) const {
   reply.set_call_id(read.call_id());
+  if (reply.status() == wire::ChangeReadReply::STATUS_NOT_READY && is_surplus_copy(context_.map, read))
+    reply.set_status(wire::ChangeReadReply::STATUS_TRIMMED);
   wire::PeerMessage message;
   *message.mutable_change_read_reply() = std::move(reply);
   message.set_work_class(read.priority());
