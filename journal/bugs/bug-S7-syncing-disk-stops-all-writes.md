@@ -20,3 +20,6 @@ Model-written. Found by a model that tested the space and overload fixes. Shorte
 But a stopped copy is deleted with its log, so writes that were acknowledged for two sites were left in one until it was fetched again. That buys availability with durability.
 
 **With [reserved space](../decisions/volume-files.md#reserving-space).** The script still shows it: 17 refusals in 60 s, without a failed disk.
+
+**A design that is not built.** Evicting the syncing copy without deleting it keeps the acknowledged writes, but then nothing applies its entries, so the disk stays full.
+The copy would have to leave the write set and keep fetching its gap up to its last entry, and rejoin once that has freed its log. No member state does that.
