@@ -74,6 +74,7 @@ CellPage CellTable::scan(const CellScan& scan, const CellFilter& is_omitted) con
   for (auto cell = cells.lower_bound(scan.start_key);
        cell != cells.end() && (scan.end_key.empty() || cell->first < scan.end_key); ++cell) {
     if (is_omitted && is_omitted(cell->first, cell->second)) continue;
+    if (scan.try_consume_cell && scan.try_consume_cell(cell->first, make_cell_head(cell->second))) continue;
     page.cells.emplace_back(*cell);
     bytes += cell->first.size() + cell->second.size();
     if (bytes >= scan.max_bytes || page.cells.size() >= scan.max_count) return page;

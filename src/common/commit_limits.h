@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 
 namespace twinstore {
@@ -32,6 +33,9 @@ struct CommitLimits {
 
   // A larger transaction is not sent to a partner, since more of its values would cross the link.
   size_t max_partner_bytes = 64 << 10;
+
+  // A record with a more recent write is read from its owner, because a copy is likely to lack the next one.
+  std::chrono::microseconds recent_write_period = std::chrono::seconds(1);
 };
 
 }  // namespace twinstore

@@ -28,6 +28,10 @@ std::optional<std::string_view> find_key_tag(std::string_view key) {
   return key.substr(open + 1, close - open - 1);
 }
 
+bool is_tagged_prefix(std::string_view prefix) {
+  return !get_keyspace_name(prefix).empty() && find_key_tag(prefix);
+}
+
 uint64_t compute_placement_hash(std::string_view key) {
   const std::string_view hashed = find_key_tag(key).value_or(key);
   return XXH64(hashed.data(), hashed.size(), 0);

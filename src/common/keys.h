@@ -12,6 +12,8 @@ inline constexpr size_t kMaxKeyBytes = 1024;
 inline constexpr size_t kMaxValueBytes = size_t{8} << 20;
 inline constexpr size_t kMaxRequestBytes = size_t{16} << 20;
 inline constexpr size_t kMaxOperationCount = 10000;
+// Each costs its volume a scan.
+inline constexpr size_t kMaxRangeConditionCount = 100;
 
 // Every record key lies in [kFirstRecordKey, kEndRecordKey): outcomes sort before it, and UTF-8 has no 0xff.
 inline constexpr std::string_view kFirstOutcomeKey = "\x01";
@@ -29,6 +31,14 @@ std::string_view get_keyspace_name(std::string_view key);
 
 // The non-empty text between the first '{' and the next '}'.
 std::optional<std::string_view> find_key_tag(std::string_view key);
+
+// Whether `prefix` has a keyspace and a whole tag, so that all keys that start with it are in one volume.
+bool is_tagged_prefix(std::string_view prefix);
+
+// The key of a v1::Condition, or the prefix of its range. Either selects the condition's volume.
+const std::string& get_condition_key(const auto& condition) {
+  return condition.prefix().empty() ? condition.key() : condition.prefix();
+}
 
 // XXH64 (seed 0) of the tag, or of the whole key if it has none. Stored data depends on this function.
 uint64_t compute_placement_hash(std::string_view key);

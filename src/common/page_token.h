@@ -7,6 +7,9 @@
 
 namespace twinstore {
 
+// An aggregate reads this many volumes at once, and its token has a key for each.
+inline constexpr size_t kMaxAggregateCursorCount = 64;
+
 std::string format_page_token(wire::ScanPosition position);
 Result<wire::ScanPosition> parse_page_token(const std::string& token);
 

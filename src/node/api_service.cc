@@ -7,6 +7,7 @@
 #include "cluster/restore_identity.h"
 #include "common/address.h"
 #include "common/key_range.h"
+#include "common/keys.h"
 #include "common/text.h"
 #include "feed/change_position.h"
 #include "node/access_policy.h"
@@ -114,7 +115,7 @@ std::vector<VolumeId> list_volumes(const ClusterMap& map, const RequestContext& 
                                    const v1::CommitRequest& request) {
   std::vector<VolumeId> volumes;
   for (const v1::Condition& condition : request.conditions())
-    volumes.push_back(map.find_key_volume(condition.key()));
+    volumes.push_back(map.find_key_volume(get_condition_key(condition)));
   for (const v1::Mutation& mutation : request.mutations())
     volumes.push_back(map.find_key_volume(mutation.key()));
   for (const std::string& name : list_transaction_names(caller, request))
@@ -423,13 +424,15 @@ Result<> ApiService::handle_scan(RpcCall& call, RpcCall::Message& message) {
   auto& request = static_cast<v1::ScanRequest&>(message);
   const Result<ScanPlan> plan = plan_scan(backend_.get_map(), request);
   if (!plan) return tl::unexpected(plan.error());
-  if (auto allowed = check_range_scope(*call.credential, plan->range_start_key, plan->end_key); !allowed)
-    return allowed;
+  for (const KeyRange& range : list_scanned_ranges(*plan)) {
+    if (auto allowed = check_range_scope(*call.credential, range.start, range.end); !allowed) return allowed;
+  }
   mark_if_blocked(call, [&] { return plan->volumes; });
-  call.start_work(
-      request.release_snapshot() ? 1 : plan->volumes.size(), lifetime_.bind([this, &call, &request] {
-        backend_.scan(call.context, std::move(request), make_logged_completion<v1::ScanResponse>(call));
-      }));
+  call.start_work(request.release_snapshot() || request.renew_snapshot() ? 1 : plan->volumes.size(),
+                  lifetime_.bind([this, &call, &request] {
+                    backend_.scan(call.context, std::move(request),
+                                  make_logged_completion<v1::ScanResponse>(call));
+                  }));
   return {};
 }
 

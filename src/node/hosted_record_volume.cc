@@ -3,6 +3,7 @@
 #include "cluster/outvoted_copy.h"
 #include "replication/write_set.h"
 #include "scan/replica_scrubber.h"
+#include "transaction/copy_read_server.h"
 
 namespace twinstore {
 
@@ -138,6 +139,12 @@ void HostedRecordVolume::handle_scan_read(NodeId sender, const wire::ScanRead& r
   if ((is_suspended() || may_be_outvoted(read.volume())) && !read.is_digest())
     return send_scan_status(get_node(), sender, read, wire::ScanReadReply::STATUS_MISSING);
   serve_snapshot_read(get_node(), get_state(), sender, read);
+}
+
+void HostedRecordVolume::handle_copy_read(NodeId sender, wire::CopyRead& read) {
+  const bool is_usable = get_replication().is_in_sync() && !is_suspended() && !may_be_outvoted(read.volume());
+  serve_copy_read(get_node(), services_.clock, is_usable ? &get_replication().get_replica() : nullptr,
+                  lifetime_.make_token(), sender, std::move(read));
 }
 
 void HostedRecordVolume::handle_snapshot_transfer(const wire::SnapshotTransfer& transfer) {

@@ -47,6 +47,7 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   [[nodiscard]] OwnerContext* find_owner_context();
   // Reads a snapshot; any copy that has it may answer.
   void handle_scan_read(NodeId sender, const wire::ScanRead& read);
+  void handle_copy_read(NodeId sender, wire::CopyRead& read);
   void handle_snapshot_transfer(const wire::SnapshotTransfer& transfer);
   // While set, a scrub has outvoted this owner's copy, and the map does not have the result yet.
   void set_verdict_pending(bool is_pending) { is_verdict_pending_ = is_pending; }

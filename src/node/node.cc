@@ -51,7 +51,7 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServ
       volumes_(context_, clock_, map_follower_),
       reads_(context_),
       commits_(context_, clock_, reads_, std::bind_front(&VolumeHost::find_coordinator, &volumes_)),
-      scans_(context_, clock_, elapsed_clock_),
+      scans_(context_, clock_, elapsed_clock_, reads_.get_copy_reader()),
       scrubber_(context_, settings_.get_settings().scrub_interval,
                 [this](VolumeId volume, bool is_result_pending) {
                   if (HostedVolume* owner = volumes_.find_owner(volume))
@@ -138,6 +138,7 @@ void Node::get(RequestContext context, v1::GetRequest request, Completion<v1::Ge
 void Node::commit(RequestContext context, v1::CommitRequest request, Completion<v1::CommitResponse> done) {
   schedule_deadline_tick(context);
   if (context.priority == WorkClass::kCounter) done = delays_.track_commit(std::move(done));
+  reads_.get_copy_reader().record_commit(request);
   Result<> space = space_guard_.reserve_space(request, done);
   commit_transaction(outcomes_, context, std::move(request), std::move(space), std::move(done));
 }
@@ -196,6 +197,8 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
       return admin_forwarder_.handle_reply(sender, *message.mutable_admin_reply());
     case wire::PeerMessage::kReadReply:
       return reads_.handle_reply(*message.mutable_read_reply());
+    case wire::PeerMessage::kCopyReadReply:
+      return reads_.get_copy_reader().handle_reply(*message.mutable_copy_read_reply());
     case wire::PeerMessage::kSnapshotStepReply:
       scrubber_.handle_step_reply(message.snapshot_step_reply());
       return scans_.handle_step_reply(message.snapshot_step_reply());

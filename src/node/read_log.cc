@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <boost/json.hpp>
 
+#include "common/keys.h"
+
 namespace twinstore {
 namespace {
 
@@ -49,7 +51,8 @@ LoggedRead describe_read(const google::protobuf::Message& request) {
   }
   if (const auto* commit = google::protobuf::DynamicCastToGenerated<v1::CommitRequest>(&request)) {
     read.is_commit = true;
-    add_keys(commit->conditions(), read);
+    for (const v1::Condition& condition : commit->conditions())
+      read.keys.push_back(get_condition_key(condition));
   }
   return read;
 }

@@ -8,7 +8,7 @@
 namespace twinstore {
 
 // Executes requests that are authenticated, admitted and valid: keys name existing keyspaces, sizes are
-// within the limits, no key has two mutations. Each completion runs by the deadline, possibly inline.
+// within the limits, only adds share a key. Each completion runs by the deadline, possibly inline.
 class RecordBackend {
  public:
   virtual ~RecordBackend() = default;

@@ -1,6 +1,7 @@
 #include "node/request_validation.h"
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <algorithm>
 
@@ -55,6 +56,42 @@ Result<> validate_operation(const v1::Mutation& mutation) {
   return {};
 }
 
+// The error message continues the path of `condition`.
+Result<> validate_condition(const v1::Condition& condition, const ClusterMap& map) {
+  if (condition.prefix().empty()) {
+    if (auto valid = validate_key(condition.key(), map); !valid) return prepend_path(".key", valid.error());
+    if (condition.start_key().empty() && condition.end_key().empty()) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      " has startKey or endKey, which need prefix instead of key");
+  }
+  if (!condition.key().empty() || condition.version() != 0)
+    return make_error(ErrorCode::kInvalidArgument, " has prefix, which excludes key and version");
+  if (!is_tagged_prefix(condition.prefix())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      ".prefix is {}; a range condition needs a keyspace and a whole {{tag}}",
+                      quote_text(condition.prefix()));
+  }
+  if (auto valid = validate_key(condition.prefix(), map); !valid)
+    return prepend_path(".prefix", valid.error());
+  // A page's nextStartKey may be a key and U+0000.
+  const size_t size = std::max(condition.start_key().size(), condition.end_key().size());
+  if (size <= kMaxKeyBytes + 1) return {};
+  return make_error(ErrorCode::kInvalidArgument, " has a startKey or endKey of {} bytes; the limit is {}",
+                    size, kMaxKeyBytes + 1);
+}
+
+Result<> validate_conditions(const v1::CommitRequest& request, const ClusterMap& map) {
+  size_t range_count = 0;
+  for (int index = 0; index < request.conditions_size(); ++index) {
+    if (auto valid = validate_condition(request.conditions(index), map); !valid)
+      return prepend_path(fmt::format("conditions[{}]", index), valid.error());
+    range_count += request.conditions(index).prefix().empty() ? 0 : 1;
+  }
+  if (range_count <= kMaxRangeConditionCount) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the request has {} range conditions; the limit is {}",
+                    range_count, kMaxRangeConditionCount);
+}
+
 Result<> validate_outcome_key(const std::string& key, const ClusterMap& map) {
   if (key.empty() || (is_keyspace_name(key) && map.find_keyspace(get_keyspace_name(key)) != nullptr))
     return {};
@@ -80,15 +117,38 @@ Result<> validate_operation_count(std::string_view fields, size_t count) {
                     kMaxOperationCount);
 }
 
-Result<> validate_distinct_keys(const v1::CommitRequest& request) {
+// Calls `visit` with the indexes of a key's first mutation and of each later one, until it fails.
+Result<> visit_repeated_keys(const v1::CommitRequest& request, absl::FunctionRef<Result<>(int, int)> visit) {
   absl::InlinedVector<std::pair<std::string_view, int>, 16> keys;
   for (const v1::Mutation& mutation : request.mutations()) keys.emplace_back(mutation.key(), keys.size());
   std::ranges::sort(keys);
-  const auto* duplicate = std::ranges::adjacent_find(keys, {}, [](const auto& entry) { return entry.first; });
-  if (duplicate == keys.end()) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "mutations[{}].key repeats {} from mutations[{}]; a key may have one mutation",
-                    duplicate[1].second, quote_text(duplicate->first), duplicate->second);
+  for (size_t first = 0, index = 1; index < keys.size(); ++index) {
+    if (keys[index].first != keys[first].first) {
+      first = index;
+    } else if (Result<> visited = visit(keys[first].second, keys[index].second); !visited) {
+      return visited;
+    }
+  }
+  return {};
+}
+
+Result<> validate_repeated_keys(const v1::CommitRequest& request) {
+  int summed_index = -1;
+  int64_t sum = 0;
+  return visit_repeated_keys(request, [&](int first_index, int index) -> Result<> {
+    const v1::Mutation& first = request.mutations(first_index);
+    if (!first.has_add() || !request.mutations(index).has_add()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "mutations[{}].key repeats {} from mutations[{}]; only adds may share a key", index,
+                        quote_text(first.key()), first_index);
+    }
+    if (std::exchange(summed_index, first_index) != first_index) sum = first.add().delta();
+    if (!__builtin_add_overflow(sum, request.mutations(index).add().delta(), &sum)) return {};
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "mutations[{}].add.delta takes the sum of the adds to {} out of the 64-bit integer range", index,
+        quote_text(first.key()));
+  });
 }
 
 Result<> validate_keys(std::string_view field, const google::protobuf::RepeatedPtrField<std::string>& keys,
@@ -124,11 +184,7 @@ Result<> validate_request(const v1::CommitRequest& request, const ClusterMap& ma
     return make_error(ErrorCode::kInvalidArgument, "attempt is {}; the maximum is {}", request.attempt(),
                       INT32_MAX);
   if (auto valid = validate_outcome_key(request.outcome_key(), map); !valid) return valid;
-  for (int index = 0; index < request.conditions_size(); ++index) {
-    if (auto valid = validate_key(request.conditions(index).key(), map); !valid) {
-      return prepend_path(fmt::format("conditions[{}].key", index), valid.error());
-    }
-  }
+  if (auto valid = validate_conditions(request, map); !valid) return valid;
   for (int index = 0; index < request.mutations_size(); ++index) {
     if (auto valid = validate_key(request.mutations(index).key(), map); !valid) {
       return prepend_path(fmt::format("mutations[{}].key", index), valid.error());
@@ -148,7 +204,23 @@ Result<> validate_request(const v1::CommitRequest& request, const ClusterMap& ma
                       "undoVersion is {}, which is older than storage.outcome_retention_h",
                       request.undo_version());
   }
-  return validate_distinct_keys(request);
+  return validate_repeated_keys(request);
+}
+
+void merge_adds(v1::CommitRequest& request) {
+  auto& mutations = *request.mutable_mutations();
+  if (std::ranges::count_if(mutations, &v1::Mutation::has_add) < 2) return;
+  std::ignore = visit_repeated_keys(request, [&](int first_index, int index) {
+    v1::Add& sum = *mutations[first_index].mutable_add();
+    sum.set_delta(sum.delta() + mutations[index].add().delta());
+    sum.set_return_value(sum.return_value() || mutations[index].add().return_value());
+    mutations[index].clear_add();
+    return Result<>();
+  });
+  const auto is_merged = [](const v1::Mutation& mutation) {
+    return mutation.operation_case() == v1::Mutation::OPERATION_NOT_SET;
+  };
+  mutations.erase(std::remove_if(mutations.begin(), mutations.end(), is_merged), mutations.end());
 }
 
 Result<> validate_request(const v1::PutOutcomesRequest& request, const ClusterMap& map) {

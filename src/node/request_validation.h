@@ -16,4 +16,7 @@ Result<> validate_request(const v1::CommitRequest& request, const ClusterMap& ma
 Result<> validate_request(const v1::GetTransactionRequest& request, const ClusterMap& map);
 Result<> validate_request(const v1::PutOutcomesRequest& request, const ClusterMap& map);
 
+// Replaces the adds of each key of a valid request with one add.
+void merge_adds(v1::CommitRequest& request);
+
 }  // namespace twinstore

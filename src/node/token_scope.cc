@@ -44,7 +44,8 @@ Result<> check_scope(const Credential& credential, const v1::GetRequest& request
 
 Result<> check_scope(const Credential& credential, const v1::CommitRequest& request) {
   for (const v1::Condition& condition : request.conditions()) {
-    if (auto allowed = check_key(credential, Access::kRead, condition.key()); !allowed) return allowed;
+    if (auto allowed = check_key(credential, Access::kRead, get_condition_key(condition)); !allowed)
+      return allowed;
   }
   for (const v1::Mutation& mutation : request.mutations()) {
     if (auto allowed = check_key(credential, Access::kWrite, mutation.key()); !allowed) return allowed;

@@ -5,6 +5,7 @@
 
 #include "common/keys.h"
 #include "common/text.h"
+#include "node/request_validation.h"
 #include "transaction/record_cell.h"
 #include "transaction/split_outcome.h"
 #include "upgrade/node/old_outcomes.h"
@@ -350,6 +351,7 @@ class LookupCall : public std::enable_shared_from_this<LookupCall> {
 
 void commit_transaction(const OutcomeBackend& backend, RequestContext context, v1::CommitRequest request,
                         Result<> permission, Completion<v1::CommitResponse> done) {
+  merge_adds(request);
   std::make_shared<CommitCall>(backend, context, std::move(request), std::move(permission), std::move(done))
       ->start();
 }

@@ -279,6 +279,12 @@ void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
     }
     case wire::PeerMessage::kScanRead:
       return handle_scan_read(sender, message.scan_read());
+    case wire::PeerMessage::kCopyRead: {
+      wire::CopyRead& read = *message.mutable_copy_read();
+      if (auto* copy = as_record_volume(read.volume(), find_copy(read.volume(), read.disk())))
+        copy->handle_copy_read(sender, read);
+      return;
+    }
     case wire::PeerMessage::kOwnerScanRequest:
       return owner_scans_.handle_request(sender, std::move(*message.mutable_owner_scan_request()));
     default:

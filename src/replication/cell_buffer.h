@@ -52,6 +52,12 @@ class CellBuffer {
   bool try_read_head(std::string_view key, std::optional<CellHead>& head);
   // Null unless the key has a write that the store does not show yet.
   [[nodiscard]] const CellList::Write* find_recent_write(std::string_view key) const;
+  // Calls `visit` with each such CellList::Write, oldest first.
+  void visit_recent_writes(const auto& visit) const {
+    for (const IndexedList& batch : writing_) std::ranges::for_each(*batch.cells, visit);
+    std::ranges::for_each(*buffered_.cells, visit);
+  }
+  [[nodiscard]] const ReadBacklog& get_backlog() const { return *backlog_; }
 
   // Hands the buffered writes to the store, atomically with `header`.
   void write_to_store(std::string header, LogIndex applied_index, Task on_visible);

@@ -34,6 +34,8 @@ class ReadBacklog : public std::enable_shared_from_this<ReadBacklog> {
   // Whether a further read would wait too long for a request that has `remaining_time`, if the disk
   // must serve its backlog `round_count` times before it.
   [[nodiscard]] bool is_too_long(Duration remaining_time, double round_count) const;
+  // How long a further read would take.
+  [[nodiscard]] Duration estimate_read_time() const { return (read_count_ + 1) * time_per_read_; }
 
  private:
   static constexpr size_t kSampleCount = 32;

@@ -6,7 +6,9 @@
 #include "cluster/timestamp_samples.h"
 #include "common/check.h"
 #include "replication/write_set.h"
+#include "scan/aggregate_cursor.h"
 #include "scan/owner_scan_round.h"
+#include "scan/scan_cursor.h"
 
 namespace twinstore {
 namespace {
@@ -40,16 +42,21 @@ void ScanCoordinator::scan(RequestContext request, const v1::ScanRequest& body,
                            Completion<v1::ScanResponse> done) {
   Result<ScanPlan> plan = plan_scan(context_.map, body);
   if (!plan) return done(tl::unexpected(plan.error()));
-  if (plan->volumes.empty() && (plan->position || !plan->can_gain_volumes)) return done(v1::ScanResponse());
+  if (plan->volumes.empty() && (plan->position || !plan->can_gain_volumes)) {
+    v1::ScanResponse empty;
+    if (plan->is_aggregate) *empty.mutable_totals() = format_totals({});
+    return done(std::move(empty));
+  }
   if (const Result<> exists = check_volumes_exist(*plan); !exists)
     return done(tl::unexpected(exists.error()));
-  if (body.release_snapshot()) {
-    release_scan(*plan);
-    // The release of an isolated node may reach no current copy, so the client must fail over.
+  if (body.nearest_copy() && try_scan_copy(request, body, done)) return;
+  if (body.release_snapshot() || body.renew_snapshot()) {
+    change_lease(*plan, body.renew_snapshot() ? kSnapshotLease : 0s);
+    // The lease of an isolated node may reach no current copy, so the client must fail over.
     if (has_unconfirmed_map()) return done(make_unconfirmed_map_error());
     return done(v1::ScanResponse());
   }
-  auto entry = plan->position ? find_idle_scan(*plan) : scans_.end();
+  auto entry = plan->position && !plan->is_aggregate ? find_idle_scan(*plan) : scans_.end();
   if (entry == scans_.end()) {
     if (!make_room(plan->volumes.size() > 1))
       return done(make_scan_busy_error("this node has too many scans in progress"));
@@ -77,6 +84,16 @@ void ScanCoordinator::scan(RequestContext request, const v1::ScanRequest& body,
     open_snapshot(id, scan, is_on_owners);
   }
   advance(entry);
+}
+
+bool ScanCoordinator::try_scan_copy(const RequestContext& request, const v1::ScanRequest& body,
+                                    const Completion<v1::ScanResponse>& done) {
+  return copies_.try_scan(request, body,
+                          [this, request, body = body, done](std::optional<v1::ScanResponse> page) mutable {
+                            if (page) return done(std::move(*page));
+                            body.clear_nearest_copy();
+                            scan(request, body, done);
+                          });
 }
 
 bool ScanCoordinator::has_unconfirmed_map() const {
@@ -148,7 +165,8 @@ bool ScanCoordinator::is_long(const Scan& scan) const {
 
 // A first page on the owners that does not end a long scan is read again from a replicated snapshot.
 bool ScanCoordinator::can_truncate_page(const Scan& scan) {
-  return scan.done && scan.cursor && !scan.is_verifying && (scan.plan.position || !scan.is_on_owners);
+  return scan.done && scan.cursor && !scan.is_verifying &&
+         (scan.plan.position || !scan.is_on_owners || scan.plan.is_aggregate);
 }
 
 bool ScanCoordinator::can_restart(const Scan& scan) const {
@@ -202,10 +220,14 @@ void ScanCoordinator::open_snapshot(uint32_t id, Scan& scan, bool is_on_owners) 
 
 void ScanCoordinator::start_cursor(uint32_t id, Scan& scan) {
   if (!scan.cursor) {
-    const auto owner_instance =
-        scan.is_on_owners ? std::optional(scan.position.owner_instance()) : std::nullopt;
-    scan.cursor =
-        std::make_unique<ScanCursor>(context_, id, scan.position.snapshot_id(), owner_instance, scan.plan);
+    const SnapshotAddress address{
+        id, scan.position.snapshot_id(),
+        scan.is_on_owners ? std::optional(scan.position.owner_instance()) : std::nullopt};
+    if (scan.plan.is_aggregate) {
+      scan.cursor = std::make_unique<AggregateCursor>(context_, address, scan.plan);
+    } else {
+      scan.cursor = std::make_unique<ScanCursor>(context_, address, scan.plan);
+    }
   }
   scan.cursor->start_page(scan.is_verifying ? scan.position.returned().count() : scan.plan.limit,
                           scan.request.priority);
@@ -382,7 +404,7 @@ void ScanCoordinator::finish_page(ScanMap::iterator entry) {
   Scan& scan = entry->second;
   const Time now = context_.runtime.now();
   const bool is_first_page = !scan.plan.position;
-  scan.position.set_next_key(scan.cursor->get_next_key());
+  scan.cursor->save_position(scan.position);
   const bool is_last_page = scan.position.next_key().empty() || scan.plan.is_single_page;
   if (is_first_page && !is_last_page && scan.is_on_owners && is_long(scan)) {
     TWINSTORE_PROBE("scan.fall_back_to_snapshot");
@@ -395,7 +417,8 @@ void ScanCoordinator::finish_page(ScanMap::iterator entry) {
   response.set_staleness_ms(scan.position.staleness_ms());
   if (is_last_page) {
     response.set_next_start_key(scan.position.next_key());
-    if (!is_first_page) send_lease(scan, kFinalSnapshotLease);
+    if (!is_first_page)
+      send_lease(scan, scan.plan.is_on_shared_snapshot() ? kSnapshotLease : kFinalSnapshotLease);
     return finish_scan(entry, std::move(response));
   }
   scan.is_snapshot_new = false;
@@ -415,6 +438,7 @@ void ScanCoordinator::finish_page(ScanMap::iterator entry) {
     scan.lease_renewal_time = now + kLeaseRenewalInterval;
     send_lease(scan, kSnapshotLease);
   }
+  if (scan.plan.is_aggregate) return finish_scan(entry, std::move(response));
   scan.timeout_time = now + kIdleCursorTimeout;
   std::exchange(scan.done, nullptr)(std::move(response));
 }
@@ -437,7 +461,9 @@ void ScanCoordinator::finish_partitioning(ScanMap::iterator entry) {
     return finish_scan(entry, tl::unexpected(accepted.error()));
   const Scan scan = std::move(scans_.extract(entry).mapped());
   wire::ScanPosition position = scan.position;
-  position.set_next_key(scan.plan.start_key);
+  const std::vector<std::string>& prefixes = scan.plan.snapshot_prefixes;
+  position.mutable_snapshot_prefixes()->Assign(prefixes.begin(), prefixes.end());
+  position.set_next_key(prefixes.empty() ? scan.plan.start_key : "");
   position.set_partition_count(std::min<size_t>(scan.plan.partition_count, scan.plan.volumes.size()));
   v1::ScanResponse response;
   response.set_staleness_ms(position.staleness_ms());
@@ -449,7 +475,8 @@ void ScanCoordinator::finish_partitioning(ScanMap::iterator entry) {
     position.set_scan_id(scan.position.scan_id() + 1 + index);
     position.set_partition_index(index);
     if (!scan.is_on_owners) broadcast_lease(position, kSnapshotLease, true);
-    response.add_partition_tokens(format_page_token(position));
+    *(prefixes.empty() ? response.add_partition_tokens() : response.mutable_snapshot_token()) =
+        format_page_token(position);
   }
   // An owner has one lease for each volume, and so for each partition.
   send_lease(scan, scan.is_on_owners ? kSnapshotLease : 0s);
@@ -467,10 +494,13 @@ void ScanCoordinator::finish_scan(ScanMap::iterator entry, Result<v1::ScanRespon
   scan.done(std::move(result));
 }
 
-void ScanCoordinator::release_scan(const ScanPlan& plan) {
+void ScanCoordinator::change_lease(const ScanPlan& plan, Duration duration) {
   const wire::ScanPosition& position = plan.position.value();
-  if (const auto idle = find_idle_scan(plan); idle != scans_.end()) scans_.erase(idle);
-  send_lease({.plan = plan, .position = position, .is_on_owners = position.owner_instance() != 0}, 0s);
+  if (duration == 0s) {
+    if (const auto idle = find_idle_scan(plan); idle != scans_.end()) scans_.erase(idle);
+    if (plan.is_on_shared_snapshot()) return;
+  }
+  send_lease({.plan = plan, .position = position, .is_on_owners = position.owner_instance() != 0}, duration);
 }
 
 void ScanCoordinator::send_lease(const Scan& scan, Duration duration) {

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "scan/elapsed_clock.h"
 #include "scan/owner_snapshot_opener.h"
-#include "scan/scan_cursor.h"
 #include "scan/snapshot_opener.h"
+#include "scan/snapshot_reader.h"
+#include "transaction/copy_reader.h"
 #include "transaction/hybrid_clock.h"
 
 namespace twinstore {
@@ -17,10 +19,12 @@ namespace twinstore {
 // be long, it starts again on a replicated snapshot, which survives a failover.
 class ScanCoordinator {
  public:
-  ScanCoordinator(const NodeContext& context, HybridClock& clock, const ElapsedClock& elapsed_clock)
+  ScanCoordinator(const NodeContext& context, HybridClock& clock, const ElapsedClock& elapsed_clock,
+                  CopyReader& copies)
       : context_(context),
         clock_(clock),
         elapsed_clock_(elapsed_clock),
+        copies_(copies),
         next_id_(static_cast<uint32_t>(context.runtime.generate_random())) {}
 
   // `done` runs by the deadline, possibly inline.
@@ -46,7 +50,7 @@ class ScanCoordinator {
     Time truncation_time{};
     std::unique_ptr<SnapshotOpener> opener;
     std::unique_ptr<OwnerSnapshotOpener> owner_opener;
-    std::unique_ptr<ScanCursor> cursor;
+    std::unique_ptr<SnapshotReader> cursor;
     // Set while the first page of several volumes waits for its turn: when it gives up.
     std::optional<Time> queue_timeout_time;
     // Set while the nodes' clocks may disagree after a jump: when the snapshot is opened again.
@@ -78,6 +82,8 @@ class ScanCoordinator {
     Time expiry{};
   };
 
+  bool try_scan_copy(const RequestContext& request, const v1::ScanRequest& body,
+                     const Completion<v1::ScanResponse>& done);
   ScanMap::iterator find_idle_scan(const ScanPlan& plan);
   // Evicts an idle cursor if needed. A wide scan reads more than one volume.
   bool make_room(bool is_wide);
@@ -108,7 +114,8 @@ class ScanCoordinator {
   void finish_page(ScanMap::iterator entry);
   void finish_partitioning(ScanMap::iterator entry);
   void finish_scan(ScanMap::iterator entry, Result<v1::ScanResponse> result);
-  void release_scan(const ScanPlan& plan);
+  // For a request that has a page token, and reads nothing. A duration of 0 ends the scan.
+  void change_lease(const ScanPlan& plan, Duration duration);
   void release_shared_snapshots();
   // A lease shorter than the full one is the scan's last.
   void send_lease(const Scan& scan, Duration duration);
@@ -119,6 +126,7 @@ class ScanCoordinator {
   const NodeContext& context_;
   HybridClock& clock_;
   const ElapsedClock& elapsed_clock_;
+  CopyReader& copies_;
   uint32_t next_id_;
   ScanMap scans_;
   std::deque<RecentSnapshot> recent_snapshots_;

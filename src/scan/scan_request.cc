@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <set>
 
 #include "common/key_range.h"
 #include "common/keys.h"
@@ -13,10 +14,12 @@ namespace twinstore {
 namespace {
 
 constexpr uint32_t kBusyRetryMs = 500;
+// Every page token of the snapshot has them.
+constexpr size_t kMaxSnapshotPrefixBytes = 4 * kMaxKeyBytes;
 
 std::vector<VolumeId> find_volumes(const ClusterMap& map, const std::string& prefix, const KeyRange& range) {
   if (range.is_empty()) return {};
-  if (find_key_tag(prefix) && !get_keyspace_name(prefix).empty()) return {map.find_key_volume(prefix)};
+  if (is_tagged_prefix(prefix)) return {map.find_key_volume(prefix)};
   std::vector<VolumeId> volumes;
   for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces()) {
     if (!range.overlaps_keyspace(keyspace.name())) continue;
@@ -32,7 +35,130 @@ bool can_gain_keyspace(const ClusterMap& map, const KeyRange& range) {
   return !range.is_empty() && (map.find_keyspace(name) == nullptr || range.end > name + '0');
 }
 
+uint64_t hash_range(const ScanPlan& plan) {
+  return XXH64(plan.end_key.data(), plan.end_key.size(),
+               XXH64(plan.start_key.data(), plan.start_key.size(), 0));
+}
+
+Result<> validate_fields(const ClusterMap& map, const v1::ScanRequest& request) {
+  for (const auto& [field, text] :
+       {std::pair("prefix", &request.prefix()), std::pair("startKey", &request.start_key()),
+        std::pair("endKey", &request.end_key())}) {
+    if (text->size() > kMaxKeyBytes && request.outcome_keyspace().empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "{} has {} bytes; the limit is {}", field, text->size(),
+                        kMaxKeyBytes);
+    }
+  }
+  if (request.limit() > kMaxScanLimit) {
+    return make_error(ErrorCode::kInvalidArgument, "limit is {}; the maximum is {}", request.limit(),
+                      kMaxScanLimit);
+  }
+  if (request.partition_count() > (request.page_token().empty() ? kMaxPartitionCount : 0)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "partitionCount is {}; the maximum is {}, and 0 with a pageToken",
+                      request.partition_count(), kMaxPartitionCount);
+  }
+  if (request.single_page() && (request.partition_count() != 0 || !request.page_token().empty()))
+    return make_error(ErrorCode::kInvalidArgument, "singlePage excludes pageToken and partitionCount");
+  if (request.release_snapshot() && request.page_token().empty())
+    return make_error(ErrorCode::kInvalidArgument, "releaseSnapshot needs a pageToken");
+  if (request.renew_snapshot() && (request.page_token().empty() || request.release_snapshot()))
+    return make_error(ErrorCode::kInvalidArgument,
+                      "renewSnapshot needs a pageToken, and excludes releaseSnapshot");
+  if (request.nearest_copy() && !(request.single_page() && is_tagged_prefix(request.prefix())))
+    return make_error(ErrorCode::kInvalidArgument,
+                      "nearestCopy needs singlePage, and a prefix with a whole {{tag}}");
+  const bool has_other_mode =
+      request.single_page() || request.partition_count() != 0 || !request.outcome_keyspace().empty();
+  if (request.aggregate() && has_other_mode)
+    return make_error(ErrorCode::kInvalidArgument,
+                      "aggregate excludes singlePage, partitionCount and outcomeKeyspace");
+  if (!request.snapshot_prefixes().empty() &&
+      (has_other_mode || request.aggregate() || !request.page_token().empty() || !request.prefix().empty() ||
+       !request.start_key().empty() || !request.end_key().empty())) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "snapshotPrefixes excludes a range, pageToken, aggregate, singlePage and partitionCount");
+  }
+  const std::string_view keyspace = get_keyspace_name(request.prefix());
+  if (!keyspace.empty() && map.find_keyspace(keyspace) == nullptr) {
+    return make_map_error(ErrorCode::kInvalidArgument, "prefix names keyspace \"{}\", which does not exist",
+                          keyspace);
+  }
+  return {};
+}
+
+Result<ScanPlan> plan_shared_snapshot(const ClusterMap& map,
+                                      const google::protobuf::RepeatedPtrField<std::string>& prefixes) {
+  std::set<VolumeId> volumes;
+  ScanPlan plan{.start_key = prefixes[0], .snapshot_prefixes = {prefixes.begin(), prefixes.end()}};
+  size_t total_bytes = 0;
+  for (const std::string& prefix : prefixes) {
+    if (total_bytes += prefix.size(); total_bytes > kMaxSnapshotPrefixBytes) {
+      return make_error(ErrorCode::kInvalidArgument, "snapshotPrefixes exceed the limit of {} bytes in all",
+                        kMaxSnapshotPrefixBytes);
+    }
+    if (map.find_keyspace(get_keyspace_name(prefix)) == nullptr) {
+      return make_map_error(
+          ErrorCode::kInvalidArgument,
+          "snapshotPrefixes has {}, which does not start with an existing keyspace and \"/\"",
+          quote_text(prefix));
+    }
+    const KeyRange range = KeyRange::from_prefix(prefix);
+    std::ranges::copy(find_volumes(map, prefix, range), std::inserter(volumes, volumes.end()));
+    plan.start_key = std::min(plan.start_key, range.start);
+    plan.end_key = std::max(plan.end_key, range.end);
+  }
+  plan.range_start_key = plan.start_key;
+  plan.range_hash = hash_range(plan);
+  plan.volumes.assign(volumes.begin(), volumes.end());
+  return plan;
+}
+
+// Makes the token of a shared snapshot the first position of `plan`. To renew or release the snapshot, it
+// replaces `plan` with that of the whole snapshot.
+Result<> join_shared_snapshot(const ClusterMap& map, const v1::ScanRequest& request,
+                              wire::ScanPosition& position, ScanPlan& plan) {
+  Result<ScanPlan> whole = plan_shared_snapshot(map, position.snapshot_prefixes());
+  if (!whole) return tl::unexpected(whole.error());
+  const auto has_request_prefix = [&](const std::string& prefix) {
+    return request.prefix().starts_with(prefix);
+  };
+  if (position.next_key().empty() && (request.release_snapshot() || request.renew_snapshot())) {
+    plan = std::move(*whole);
+  } else if (std::ranges::any_of(position.snapshot_prefixes(), has_request_prefix)) {
+    const std::set<VolumeId> volumes(plan.volumes.begin(), plan.volumes.end());
+    std::ranges::set_difference(whole->volumes, volumes, std::back_inserter(plan.other_volumes));
+  } else {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "prefix {} is not within the snapshotPrefixes of pageToken",
+                      quote_text(request.prefix()));
+  }
+  if (position.next_key().empty()) {
+    position.set_next_key(plan.start_key);
+    position.set_range_hash(plan.range_hash);
+  }
+  return {};
+}
+
+// A forged token must not read outside the range.
+bool is_valid_progress(const wire::AggregateProgress& progress, const ScanPlan& plan) {
+  const auto is_valid_cursor = [&](const wire::AggregateProgress::Cursor& cursor) {
+    return cursor.volume_index() < progress.next_volume_index() && cursor.next_key() >= plan.start_key;
+  };
+  return plan.is_aggregate && progress.next_volume_index() <= plan.volumes.size() &&
+         std::cmp_less_equal(progress.cursors_size(), kMaxAggregateCursorCount) &&
+         std::ranges::all_of(progress.cursors(), is_valid_cursor);
+}
+
 }  // namespace
+
+std::vector<KeyRange> list_scanned_ranges(const ScanPlan& plan) {
+  if (plan.snapshot_prefixes.empty()) return {{plan.range_start_key, plan.end_key}};
+  std::vector<KeyRange> ranges;
+  std::ranges::transform(plan.snapshot_prefixes, std::back_inserter(ranges), KeyRange::from_prefix);
+  return ranges;
+}
 
 void add_returned_page(wire::ReturnedRecords& returned, const v1::ScanResponse& page) {
   for (const v1::Record& record : page.records()) {
@@ -59,36 +185,18 @@ bool update_volumes(const ClusterMap& map, ScanPlan& plan) {
 }
 
 Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request) {
-  for (const auto& [field, text] :
-       {std::pair("prefix", &request.prefix()), std::pair("startKey", &request.start_key()),
-        std::pair("endKey", &request.end_key())}) {
-    if (text->size() > kMaxKeyBytes && request.outcome_keyspace().empty()) {
-      return make_error(ErrorCode::kInvalidArgument, "{} has {} bytes; the limit is {}", field, text->size(),
-                        kMaxKeyBytes);
-    }
+  if (auto valid = validate_fields(map, request); !valid) return tl::unexpected(valid.error());
+  if (!request.snapshot_prefixes().empty()) {
+    return plan_shared_snapshot(map, request.snapshot_prefixes()).map([&](ScanPlan plan) {
+      plan.partition_count = 1;
+      plan.needs_replicas = true;
+      plan.allows_stale_pages = request.allow_stale_pages();
+      return plan;
+    });
   }
-  if (request.limit() > kMaxScanLimit) {
-    return make_error(ErrorCode::kInvalidArgument, "limit is {}; the maximum is {}", request.limit(),
-                      kMaxScanLimit);
-  }
-  if (request.partition_count() > (request.page_token().empty() ? kMaxPartitionCount : 0)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "partitionCount is {}; the maximum is {}, and 0 with a pageToken",
-                      request.partition_count(), kMaxPartitionCount);
-  }
-  if (request.single_page() && (request.partition_count() != 0 || !request.page_token().empty()))
-    return make_error(ErrorCode::kInvalidArgument, "singlePage excludes pageToken and partitionCount");
-  if (request.release_snapshot() && request.page_token().empty())
-    return make_error(ErrorCode::kInvalidArgument, "releaseSnapshot needs a pageToken");
-  const std::string_view keyspace = get_keyspace_name(request.prefix());
-  if (!keyspace.empty() && map.find_keyspace(keyspace) == nullptr) {
-    return make_map_error(ErrorCode::kInvalidArgument, "prefix names keyspace \"{}\", which does not exist",
-                          keyspace);
-  }
-
   ScanPlan plan{.start_key = std::max({request.prefix(), request.start_key(), std::string(kFirstRecordKey)}),
                 .end_key = request.prefix() + std::string(kEndRecordKey),
-                .limit = request.limit() == 0 ? kDefaultScanLimit : request.limit()};
+                .limit = request.limit() == 0 && !request.aggregate() ? kDefaultScanLimit : request.limit()};
   if (!request.end_key().empty()) plan.end_key = std::min(plan.end_key, request.end_key());
   plan.volumes = find_volumes(map, request.prefix(), {plan.start_key, plan.end_key});
   if (!request.outcome_keyspace().empty()) {
@@ -111,15 +219,20 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
       request.outcome_keyspace().empty() && can_gain_keyspace(map, {plan.start_key, plan.end_key});
   plan.is_single_page = request.single_page();
   plan.allows_stale_pages = request.allow_stale_pages();
-  plan.needs_replicas =
-      request.partition_count() != 0 || (!request.outcome_keyspace().empty() && !request.single_page());
-  plan.range_hash =
-      XXH64(plan.end_key.data(), plan.end_key.size(), XXH64(plan.start_key.data(), plan.start_key.size(), 0));
+  plan.is_aggregate = request.aggregate();
+  plan.needs_replicas = request.aggregate() || request.partition_count() != 0 ||
+                        (!request.outcome_keyspace().empty() && !request.single_page());
+  plan.range_hash = hash_range(plan);
   plan.partition_count = request.partition_count();
   if (request.page_token().empty()) return plan;
 
   auto position = parse_page_token(request.page_token());
   if (!position) return tl::unexpected(position.error());
+  if (!position->snapshot_prefixes().empty()) {
+    if (auto joined = join_shared_snapshot(map, request, *position, plan); !joined)
+      return tl::unexpected(joined.error());
+    if (plan.volumes.empty()) return plan;
+  }
   if (position->range_hash() != plan.range_hash || position->next_key() < plan.start_key ||
       position->next_key() >= plan.end_key) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -141,6 +254,9 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
     plan.volumes = std::move(volumes);
   }
   plan.start_key = position->next_key();
+  if (position->has_aggregate() && !is_valid_progress(position->aggregate(), plan))
+    return make_error(ErrorCode::kInvalidArgument,
+                      "pageToken belongs to an aggregate, and not to this request");
   plan.allows_stale_pages |= position->allow_stale_pages();
   plan.position = std::move(*position);
   return plan;

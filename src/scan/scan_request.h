@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cluster/cluster_map.h"
+#include "common/key_range.h"
 #include "common/page_token.h"
 #include "common/runtime.h"
 #include "twinstore/v1/record.pb.h"
@@ -26,26 +27,38 @@ struct ScanPlan {
   std::string start_key;
   // Exclusive, and never empty.
   std::string end_key;
+  // 0 only for an aggregate.
   uint32_t limit = 0;
   // Those that may hold keys of the range, in order.
   std::vector<VolumeId> volumes;
-  // Those of the snapshot's other partitions.
+  // The snapshot's other volumes, if partitions or several scans share it.
   std::vector<VolumeId> other_volumes;
   // The range is not within one keyspace, so a new keyspace can add volumes.
   bool can_gain_volumes = false;
   uint64_t range_hash = 0;
   // If not 0, the reply has up to this many partition tokens instead of records.
   uint32_t partition_count = 0;
+  // Not empty if the request opens, renews or releases a shared snapshot. The range is then their hull.
+  std::vector<std::string> snapshot_prefixes;
   bool is_single_page = false;
+  bool is_aggregate = false;
   // The request or its token has `allow_stale_pages`.
   bool allows_stale_pages = false;
   // Even the first page reads a replicated snapshot, if the volumes can log one.
   bool needs_replicas = false;
   // From the page token.
   std::optional<wire::ScanPosition> position;
+
+  // Whether the scan reads a snapshot that outlives it.
+  [[nodiscard]] bool is_on_shared_snapshot() const {
+    return position && !position->snapshot_prefixes().empty() && snapshot_prefixes.empty();
+  }
 };
 
 Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request);
+
+// The ranges that the caller must be allowed to read.
+std::vector<KeyRange> list_scanned_ranges(const ScanPlan& plan);
 
 // Sets `plan.volumes` to those of its whole range in `map`. Returns whether they changed.
 bool update_volumes(const ClusterMap& map, ScanPlan& plan);

@@ -33,6 +33,12 @@ std::optional<CellHead> find_stored_head(std::string_view key, const CellValue& 
   return reference ? reference->head : find_cell_head(stored);
 }
 
+bool try_consume_row(const CellScan& scan, const RowCursor& cursor) {
+  const auto reference = find_reference(cursor.get_cell_key(), cursor.get_value());
+  return scan.try_consume_cell(cursor.get_cell_key(),
+                               reference ? reference->head : make_cell_head(cursor.get_value()));
+}
+
 uint64_t get_header_number(const std::shared_ptr<Generation>& generation) {
   const std::shared_ptr<const VolumeHeader> header = generation->get_view()->header;
   return header ? header->number : 0;
@@ -331,8 +337,13 @@ Result<CellPage> CellDatabase::scan(const CellScan& scan, const CellSnapshot* sn
   ValueReader reader(values_.get_directory(), scan.space);
   CellPage page;
   size_t total_bytes = 0;
+  size_t consumed_count = 0;
   bool is_full = false;
   for (; cursor->is_valid() && !is_full; cursor->advance()) {
+    if (scan.try_consume_cell && try_consume_row(scan, *cursor)) {
+      ++consumed_count;
+      continue;
+    }
     auto& [key, value] = page.cells.emplace_back(cursor->get_cell_key(), cursor->get_value());
     if (!scan.summarizes_large_cells || !summarize_reference(key, value))
       TWINSTORE_TRY_IO(check_result(reader.resolve_reference(key, value)));
@@ -346,9 +357,10 @@ Result<CellPage> CellDatabase::scan(const CellScan& scan, const CellSnapshot* sn
     const uint64_t count = count_skipped_deletions() - skipped_count;
     generation->get_skipped_deletions().record_scan(
         {range.start, page.is_last ? range.end : std::string(cursor->get_row().key)},
-        count - std::min<uint64_t>(count, page.cells.size()));
+        count - std::min<uint64_t>(count, page.cells.size() + consumed_count));
   }
-  if (parked != nullptr && !page.is_last && total_bytes >= ParkedCursors::kMinPageBytes)
+  if (parked != nullptr && !page.is_last &&
+      (consumed_count > 0 || total_bytes >= ParkedCursors::kMinPageBytes))
     parked->add_cursor(std::move(cursor),
                        {encode_row_key(kCellKeyTag, page.cells.back().first + '\0'), range.end});
   return page;

@@ -92,6 +92,9 @@ struct CellScan {
   CancellationToken cancellation;
   // The store may return a cell as summarize_cell() does, which saves it the read of a large value.
   bool summarizes_large_cells = false;
+  // If set, the store may offer each cell to it, once, in key order and on any thread. A cell that it accepts
+  // is left out of the page, and counts toward no limit.
+  std::function<bool(std::string_view key, const CellHead&)> try_consume_cell = nullptr;
 };
 
 struct CellPage {

@@ -12,8 +12,14 @@ constexpr size_t kMaxConflictBytes = 64 << 10;
 }  // namespace
 
 void AttemptRecords::add_locks(LockRequest& request) {
-  for (const RecordOperation& condition : decode_operations(lock_.conditions()))
-    request.add_lock(condition.key, LockMode::kShared);
+  for (const RecordOperation& condition : decode_operations(lock_.conditions())) {
+    if (condition.kind == RecordOperation::Kind::kCondition) {
+      request.add_lock(condition.key, LockMode::kShared);
+    } else if (condition.key < condition.end_key) {
+      ranges_.push_back({std::string(condition.key), std::string(condition.end_key)});
+      request.add_range_lock(ranges_.back());
+    }
+  }
   for (const RecordOperation& mutation : decode_operations(lock_.mutations())) {
     if (!mutation.is_add()) {
       request.add_lock(mutation.key, LockMode::kOverwrite);
@@ -34,7 +40,7 @@ bool AttemptRecords::needs_busy_disk() const {
     return view_.needs_disk_for_head(operation.key);
   };
   return view_.is_disk_busy(lock_.lock_timeout_ms() * 1ms) &&
-         (std::ranges::any_of(adds_, needs_disk) ||
+         (!ranges_.empty() || std::ranges::any_of(adds_, needs_disk) ||
           std::ranges::any_of(decode_operations(lock_.conditions()), needs_disk));
 }
 
@@ -53,12 +59,19 @@ void AttemptRecords::check(Task done) {
     view_.begin_add(add.key, add.delta, lifetime_.bind([this] { finish_load(); }));
   }
   for (const RecordOperation& condition : decode_operations(lock_.conditions())) {
+    if (condition.kind != RecordOperation::Kind::kCondition) continue;
+    if (!ranges_.empty()) condition_keys_.push_back(condition.key);
     ++pending_load_count_;
     view_.read_head(condition.key, lifetime_.bind([this, condition](const RecordHead& head) {
       check_condition(condition, head);
       finish_load();
     }),
                     lifetime_.make_token());
+  }
+  std::ranges::sort(condition_keys_);
+  for (const KeyRange& range : ranges_) {
+    ++pending_load_count_;
+    check_range(range);
   }
   for (const std::string& key : outcome_keys_) {
     if (is_copy_cell(key)) continue;
@@ -70,6 +83,27 @@ void AttemptRecords::check(Task done) {
                lifetime_.make_token());
   }
   finish_load();
+}
+
+// It reads at most the keys that have conditions and one more, whatever the size of the range.
+void AttemptRecords::check_range(const KeyRange& range) {
+  if (refusal_) return finish_load();
+  const size_t max_count = std::ranges::lower_bound(condition_keys_, range.end) -
+                           std::ranges::lower_bound(condition_keys_, range.start) + 1;
+  view_.list_keys(range, max_count, lifetime_.make_token(), [this, end_key = range.end](RangeKeyPage page) {
+    const auto phantom = std::ranges::find_if(page.keys, [this](std::string_view key) {
+      return !std::ranges::binary_search(condition_keys_, key);
+    });
+    if (phantom == page.keys.end())
+      return page.next_key.empty() ? finish_load() : check_range({page.next_key, end_key});
+    TWINSTORE_PROBE("attempt.find_phantom");
+    view_.read_head(*phantom, lifetime_.bind([this, key = *phantom](const RecordHead& head) {
+      TWINSTORE_CHECK(head.version != 0);
+      check_condition({.kind = RecordOperation::Kind::kCondition, .key = key}, head);
+      finish_load();
+    }),
+                    lifetime_.make_token());
+  });
 }
 
 void AttemptRecords::check_name(const v1::Record& cell) {

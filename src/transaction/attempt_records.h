@@ -32,6 +32,8 @@ class AttemptRecords {
  private:
   [[nodiscard]] bool needs_busy_disk() const;
   void check_condition(const RecordOperation& condition, const RecordHead& head);
+  // Ends with finish_load().
+  void check_range(const KeyRange& range);
   void check_name(const v1::Record& cell);
   void finish_load();
   void load_conflicts();
@@ -42,6 +44,9 @@ class AttemptRecords {
   const wire::Lock& lock_;
   absl::InlinedVector<RecordOperation, 1> adds_;
   absl::InlinedVector<std::string, 2> outcome_keys_;
+  std::vector<KeyRange> ranges_;
+  // With ranges: the keys that have a condition of their own, in order.
+  std::vector<std::string_view> condition_keys_;
   bool has_value_reference_ = false;
   bool has_begun_adds_ = false;
   bool has_loaded_conflicts_ = false;

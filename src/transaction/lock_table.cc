@@ -1,6 +1,7 @@
 #include "transaction/lock_table.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace twinstore {
 namespace {
@@ -24,11 +25,53 @@ void LockTable::find_queues(LockRequest& request) {
       auto added = std::make_unique<Queue>();
       added->key.assign(key.key.begin(), key.key.end());
       added->key_hash = key.hash;
+      add_implied_locks(*added);
       construct(std::move(added));
     });
     locks[count++] = {.key = queue.get_key(), .mode = lock.mode, .queue = &queue};
   }
   locks.resize(count, {});
+}
+
+void LockTable::add_used_range_keys(LockRequest& request) const {
+  // A write in the request's own range depends on the record, and so becomes exclusive.
+  for (size_t index = request.locks_.size(); index-- > 0;) {
+    const std::string_view key = request.locks_[index].key;
+    if (request.has_range_lock(key)) request.add_lock(key, LockMode::kShared);
+  }
+  for (const std::unique_ptr<Queue>& queue : queues_) {
+    if (request.has_range_lock(queue->get_key())) request.add_lock(queue->get_key(), LockMode::kShared);
+  }
+}
+
+void LockTable::add_implied_locks(Queue& new_queue) const {
+  for (LockRequest* request : range_requests_) {
+    if (!request->has_range_lock(new_queue.get_key())) continue;
+    request->locks_.push_back(
+        {.key = new_queue.get_key(), .mode = LockMode::kShared, .is_implied = true, .queue = &new_queue});
+    if (request->state_ == LockRequest::State::kHolding) {
+      new_queue.holders.push_back({request, LockMode::kShared, true});
+    } else {
+      add_waiter_entry(*request, request->locks_.back());
+    }
+  }
+}
+
+void LockTable::remove_unused_implied_locks(Queue& queue) {
+  if (queue.waiters || !std::ranges::all_of(queue.holders, &Queue::Entry::is_implied)) return;
+  for (const Queue::Entry& holder : queue.holders) {
+    auto& locks = holder.request->locks_;
+    std::swap(*std::ranges::find(locks | std::views::reverse, &queue, &LockRequest::Lock::queue),
+              locks.back());
+    locks.pop_back();
+  }
+  queue.holders.clear();
+}
+
+void LockTable::add_waiter_entry(LockRequest& request, LockRequest::Lock& lock) {
+  auto& waiters = lock.queue->waiters;
+  if (!waiters) waiters = std::make_unique<Queue::Waiters>();
+  lock.waiter_entry = waiters->all.at(static_cast<size_t>(lock.mode)).emplace(request.rank, &request);
 }
 
 bool LockTable::are_compatible(LockMode mode, const LockRequest::Lock& lock) const {
@@ -79,7 +122,7 @@ void LockTable::add_holder(LockRequest& request) {
   request.state_ = LockRequest::State::kHolding;
   for (const LockRequest::Lock& lock : request.locks_) {
     if (lock.mode == LockMode::kOverwrite && !lock.queue->holders.empty()) ++request.followed_key_count_;
-    lock.queue->holders.push_back({&request, lock.mode});
+    lock.queue->holders.push_back({&request, lock.mode, lock.is_implied});
   }
 }
 
@@ -103,7 +146,9 @@ void LockTable::remove_waiter_entries(const LockRequest& request) {
 }
 
 bool LockTable::acquire(LockRequest& request) {
+  if (!request.ranges_.empty()) add_used_range_keys(request);
   find_queues(request);
+  if (!request.ranges_.empty()) range_requests_.push_back(&request);
   request.blocked_index_ = 0;
   if (!find_blocked_lock(request)) {
     add_holder(request);
@@ -111,9 +156,7 @@ bool LockTable::acquire(LockRequest& request) {
   }
   request.state_ = LockRequest::State::kWaiting;
   for (LockRequest::Lock& lock : request.locks_) {
-    auto& waiters = lock.queue->waiters;
-    if (!waiters) waiters = std::make_unique<Queue::Waiters>();
-    lock.waiter_entry = waiters->all.at(static_cast<size_t>(lock.mode)).emplace(request.rank, &request);
+    add_waiter_entry(request, lock);
     if (lock.mode != LockMode::kOverwrite || lock.queue->holders.empty()) continue;
     for (const Queue::Entry& holder : lock.queue->holders) holder.request->handle_contention();
     // Further overwrites are likely to queue behind this one.
@@ -147,6 +190,7 @@ void LockTable::release(LockRequest& request) {
   const LockRequest::State state = std::exchange(request.state_, LockRequest::State::kIdle);
   if (state == LockRequest::State::kIdle) return;
   request.watch_token_.reset();
+  if (!request.ranges_.empty()) std::erase(range_requests_, &request);
   if (std::exchange(request.notification_count_, 0) > 0)
     std::erase_if(notifications_, [&](const auto& entry) { return entry.first == &request; });
   if (state == LockRequest::State::kHolding) {
@@ -164,10 +208,12 @@ void LockTable::release(LockRequest& request) {
   }
   for (const LockRequest::Lock& lock : request.locks_) {
     if (lock.queue->waiters) grant_waiters(*lock.queue);
+    if (!range_requests_.empty()) remove_unused_implied_locks(*lock.queue);
     if (lock.queue->holders.empty() && !lock.queue->waiters)
       queues_.erase(queues_.find(HashedKey(*lock.queue)));
   }
   request.locks_.clear();
+  request.ranges_.clear();
   request.followed_key_count_ = 0;
   send_notifications();
 }
@@ -200,7 +246,7 @@ HolderWatch LockTable::watch_writers(std::string_view start_key, std::string_vie
   HolderWatch watch;
   for (const std::unique_ptr<Queue>& queue : queues_) {
     if (queue->get_key() < start_key || queue->get_key() >= end_key) continue;
-    for (const auto& [holder, mode] : queue->holders) {
+    for (const auto& [holder, mode, is_implied] : queue->holders) {
       if (mode == LockMode::kShared) continue;
       if (!holder->watch_token_) holder->watch_token_ = std::make_shared<bool>();
       watch.tokens_.push_back(holder->watch_token_);

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "common/key_range.h"
 
 namespace twinstore {
 
@@ -38,6 +39,8 @@ class LockRequest {
 
   // Before acquire(). A key may be added twice.
   void add_lock(std::string_view key, LockMode mode) { locks_.push_back({.key = key, .mode = mode}); }
+  // Before acquire(). A shared lock on every key of `range`, whether or not it has a record (R1).
+  void add_range_lock(KeyRange range) { ranges_.push_back(std::move(range)); }
 
   // None of these may release another request.
   virtual void handle_grant() = 0;
@@ -62,13 +65,20 @@ class LockRequest {
     // The caller keeps the text alive until acquire() returns.
     std::string_view key;
     LockMode mode;
+    // It stands for a range lock on a key that another request has used since acquire().
+    bool is_implied = false;
     Queue* queue = nullptr;
     // While the request waits: its entry in Waiters::all.
     WaiterMap::iterator waiter_entry;
   };
   enum class State : uint8_t { kIdle, kWaiting, kHolding };
 
+  [[nodiscard]] bool has_range_lock(std::string_view key) const {
+    return std::ranges::any_of(ranges_, [key](const KeyRange& range) { return range.contains(key); });
+  }
+
   absl::InlinedVector<Lock, 2> locks_;
+  std::vector<KeyRange> ranges_;
   State state_ = State::kIdle;
   bool is_ordered_ = false;
   // While it waits: one lock that cannot be granted, and the entry in that key's Waiters::blocked.
@@ -97,6 +107,7 @@ struct LockRequest::Queue {
   struct Entry {
     LockRequest* request;
     LockMode mode;
+    bool is_implied = false;
   };
   struct Waiters {
     static constexpr size_t kModeCount = 4;
@@ -121,6 +132,9 @@ struct LockRequest::Queue {
 // One volume's record locks, with wound-wait: a request waits for those of lower rank, and wounds holders
 // of higher rank. A waiter is examined again only when the one key that blocks it changes, so the cost of a
 // release does not grow with the requests that go on waiting.
+//
+// A request with a range lock is in the queue of each key of the range that has one: it joins the existing
+// queues, and is the first entry of each new one. No other rule needs to know about ranges.
 class LockTable {
  public:
   // Returns true if the locks are held now. Otherwise handle_grant() runs when they are.
@@ -167,6 +181,11 @@ class LockTable {
   };
 
   void find_queues(LockRequest& request);
+  void add_used_range_keys(LockRequest& request) const;
+  void add_implied_locks(Queue& new_queue) const;
+  // A range lock may be held for long, so it keeps no queue that no other request uses.
+  static void remove_unused_implied_locks(Queue& queue);
+  static void add_waiter_entry(LockRequest& request, LockRequest::Lock& lock);
   [[nodiscard]] bool are_compatible(LockMode mode, const LockRequest::Lock& lock) const;
   [[nodiscard]] bool can_grant(const LockRequest& request, const LockRequest::Lock& lock) const;
   // Sets `blocked_index_`, or returns false if every lock can be granted.
@@ -183,6 +202,8 @@ class LockTable {
   void send_notifications();
 
   absl::flat_hash_set<std::unique_ptr<Queue>, KeyTraits, KeyTraits> queues_;
+  // The holders and waiters that have a range lock.
+  std::vector<LockRequest*> range_requests_;
   // Draining these in a loop keeps long chains of grants off the stack.
   std::deque<std::pair<LockRequest*, void (LockRequest::*)()>> notifications_;
   std::function<bool(std::string_view)> needs_add_order_;

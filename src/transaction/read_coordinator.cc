@@ -29,7 +29,9 @@ void ReadCoordinator::get(RequestContext request, v1::GetRequest keys, Completio
   if (keys.keys().empty()) return done(v1::GetResponse());
   PendingRead read{.request = request};
   for (std::string& key : *keys.mutable_keys()) {
-    read.parts[context_.map.find_key_volume(key)].indexes.push_back(read.response.records_size());
+    Part& part = read.parts[context_.map.find_key_volume(key)];
+    part.indexes.push_back(read.response.records_size());
+    part.may_use_copy = keys.nearest_copy();
     read.response.add_records()->set_key(std::move(key));
   }
   read.done = std::move(done);
@@ -115,8 +117,35 @@ void ReadCoordinator::send_parts(uint64_t id, PendingRead& read, Time now) {
   int count = 0;
   for (auto& [volume, part] : read.parts) {
     if (++count > kMaxActivePartCount) break;
+    if (std::exchange(part.may_use_copy, false)) part.is_at_copy = try_ask_copy(id, read, volume, part);
+    if (part.is_at_copy) continue;
     if (!part.is_sent || part.call.needs_resend(context_, volume, now)) send_part(id, read, volume, part);
   }
+}
+
+bool ReadCoordinator::try_ask_copy(uint64_t id, const PendingRead& read, VolumeId volume, const Part& part) {
+  wire::CopyRead request;
+  request.set_volume(volume);
+  for (const int index : part.indexes) request.add_keys(read.response.records(index).key());
+  return copies_.try_read(read.request, std::move(request),
+                          std::bind_front(&ReadCoordinator::handle_copy_reply, this, id, volume));
+}
+
+void ReadCoordinator::handle_copy_reply(uint64_t id, VolumeId volume,
+                                        std::optional<wire::CopyReadReply> copy_reply) {
+  const auto entry = reads_.find(id);
+  if (entry == reads_.end()) return;
+  PendingRead& read = entry->second;
+  if (!copy_reply) {
+    read.parts.at(volume).is_at_copy = false;
+    return send_parts(id, read, context_.runtime.get_task_time());
+  }
+  read.response.set_may_be_stale(true);
+  wire::ReadReply reply;
+  reply.set_volume(volume);
+  reply.set_read_id(id);
+  reply.mutable_records()->Swap(copy_reply->mutable_records());
+  handle_reply(reply);
 }
 
 void ReadCoordinator::send_part(uint64_t id, const PendingRead& read, VolumeId volume, Part& part) {

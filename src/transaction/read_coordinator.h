@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "transaction/copy_reader.h"
 #include "transaction/owner_call.h"
 #include "twinstore/wire/transaction.pb.h"
 
@@ -39,10 +40,15 @@ class ReadCoordinator {
   // Also call after a map change.
   void tick();
 
+  [[nodiscard]] CopyReader& get_copy_reader() { return copies_; }
+
  private:
   struct Part {
     // Indexes into the response's records.
     absl::InlinedVector<int, 4> indexes;
+    // Until a copy has been asked, or has been found not worth asking.
+    bool may_use_copy = false;
+    bool is_at_copy = false;
     bool is_sent = false;
     OwnerCall call;
   };
@@ -61,10 +67,13 @@ class ReadCoordinator {
                                Completion<std::vector<OutcomeCell>> done);
   void start(PendingRead read);
   void send_parts(uint64_t id, PendingRead& read, Time now);
+  bool try_ask_copy(uint64_t id, const PendingRead& read, VolumeId volume, const Part& part);
+  void handle_copy_reply(uint64_t id, VolumeId volume, std::optional<wire::CopyReadReply> copy_reply);
   void send_part(uint64_t id, const PendingRead& read, VolumeId volume, Part& part);
   [[nodiscard]] Result<> check_progress(const PendingRead& read, Time now) const;
 
   const NodeContext& context_;
+  CopyReader copies_{context_};
   uint64_t next_id_;
   std::map<uint64_t, PendingRead> reads_;
 };

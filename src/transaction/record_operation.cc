@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "common/check.h"
+#include "common/key_range.h"
 #include "storage/encoding.h"
 #include "transaction/record_cell.h"
 
@@ -22,6 +23,12 @@ void append_head(std::string& operations, RecordOperation::Kind kind, std::strin
 }  // namespace
 
 void append_operation(std::string& operations, const v1::Condition& condition) {
+  if (!condition.prefix().empty()) {
+    KeyRange range = KeyRange::from_bounds(condition);
+    if (range.is_empty()) range = {condition.prefix(), condition.prefix()};
+    append_head(operations, RecordOperation::Kind::kRangeCondition, range.start, range.end.size());
+    return append_sized_bytes(operations, range.end);
+  }
   append_head(operations, RecordOperation::Kind::kCondition, condition.key(), 0);
   append_integer(operations, condition.version());
 }
@@ -62,6 +69,8 @@ RecordOperationList decode_operations(std::string_view operations) {
       operation.value = reader.read_sized_bytes();
     } else if (operation.kind == RecordOperation::Kind::kCondition) {
       operation.version = reader.read_integer<uint64_t>();
+    } else if (operation.kind == RecordOperation::Kind::kRangeCondition) {
+      operation.end_key = reader.read_sized_bytes();
     } else if (operation.is_add()) {
       operation.delta = reader.read_integer<int64_t>();
     } else {

@@ -16,14 +16,17 @@ inline constexpr char kValueReferenceKind = 'r';
 
 // Refers to the bytes that it was decoded from.
 struct RecordOperation {
-  enum class Kind : uint8_t { kCondition = 1, kPut, kDelete, kAdd, kAddReturningValue };
+  enum class Kind : uint8_t { kCondition = 1, kPut, kDelete, kAdd, kAddReturningValue, kRangeCondition };
 
   Kind kind;
+  // Of a range condition, the start of the range, which has the range's tag.
   std::string_view key;
   // Of a put, in the encoding of append_value(); otherwise empty.
   std::string_view value;
   // Of a condition.
   uint64_t version = 0;
+  // Of a range condition; exclusive.
+  std::string_view end_key = {};
   // Of an add.
   int64_t delta = 0;
 

@@ -28,6 +28,16 @@ bool RecordView::try_read(std::string_view key, size_t max_bytes, v1::Record& re
   return true;
 }
 
+void RecordView::list_keys(const KeyRange& range, size_t max_count, const CancellationToken& cancellation,
+                           std::function<void(RangeKeyPage)> done) const {
+  KeyPresence writes;
+  for (const auto& [key, write] : unapplied_) {
+    if (range.contains(key)) writes.emplace(key, !write->value.empty());
+  }
+  list_range_keys(cells_, range, std::move(writes), max_count, WorkClass::kCounter, cancellation,
+                  std::move(done));
+}
+
 void RecordView::begin_add(std::string_view key, int64_t delta, Task done) {
   const auto entry = add_targets_.try_emplace(std::string(key)).first;
   AddTarget& target = entry->second;

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "replication/cell_buffer.h"
+#include "transaction/range_keys.h"
 #include "transaction/record_cell.h"
 #include "transaction/snapshot/record_snapshot.h"
 #include "transaction/write_list.h"
@@ -65,6 +66,10 @@ class RecordView {
           cancellation);
     }
   }
+
+  // See list_range_keys(). It reads at a counter's priority.
+  void list_keys(const KeyRange& range, size_t max_count, const CancellationToken& cancellation,
+                 std::function<void(RangeKeyPage)> done) const;
 
   // Keeps `key`'s record in memory until end_add(), and calls `done`, possibly inline, once it is there.
   void begin_add(std::string_view key, int64_t delta, Task done);

@@ -144,6 +144,11 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
   wire::StoredOutcome& outcome = *plan.mutable_outcome();
   outcome.set_mutations_hash(hash);
   for (const v1::Condition& condition : request.conditions()) {
+    if (!condition.prefix().empty()) {
+      hash +=
+          add_operation(*get_part(map.find_key_volume(condition.prefix())).mutable_conditions(), condition);
+      continue;
+    }
     locate_operation(map, condition, [&](VolumeId volume, const v1::Condition& located) {
       hash += add_operation(*get_part(volume).mutable_conditions(), located);
     });

@@ -22,6 +22,31 @@ uint64_t hash_record(const v1::Record& record) {
 // Bounds the values that are read together with their keys.
 constexpr size_t kMaxKeyScanBytes = 1 << 20;
 
+// An aggregate read merges about this many changes and stored cells on the event loop.
+constexpr size_t kMaxMergedCount = 1024;
+
+// Counts cells on the store's thread, so that they are neither copied nor decoded on the event loop.
+struct CellConsumer {
+  bool try_consume(std::string_view key, const CellHead& head) {
+    while (change_index < changed_keys.size() && changed_keys[change_index] < key) ++change_index;
+    if (totals.record_count >= max_count || bytes >= max_bytes ||
+        (change_index < changed_keys.size() && changed_keys[change_index] == key))
+      return false;
+    const RecordHead record = decode_record_head(head);
+    totals.add_record(record.kind == v1::Value::kInteger ? std::optional(record.integer) : std::nullopt);
+    bytes += key.size() + (head.cell_size < kMinLargeValueBytes ? head.cell_size : CellHead::kMaxBytes);
+    return true;
+  }
+
+  size_t max_count = 0;
+  size_t max_bytes = 0;
+  // In order.
+  std::vector<std::string> changed_keys;
+  size_t change_index = 0;
+  size_t bytes = 0;
+  RecordTotals totals;
+};
+
 // Both pages start at the same key. The result ends with the one that ends first.
 CellPage override_page(CellPage base, CellPage changes) {
   std::optional<std::string> last_key;
@@ -106,25 +131,54 @@ void RecordSnapshot::read(NodeId sender, const wire::ScanRead& read,
         [this, sender, read, done = std::move(done)] { this->read(sender, read, done); });
     return;
   }
-  const auto scan_space = [this, read](CellSpace space, std::shared_ptr<const StoreSnapshot> snapshot,
-                                       std::function<void(CellPage)> handle_page) {
-    store_.scan({space, read.start_key(), read.end_key(), read.max_bytes(), read.max_count(),
-                 std::move(snapshot), lifetime_.make_token(), read.is_digest()},
-                static_cast<WorkClass>(read.priority()), lifetime_.bind(std::move(handle_page)));
+  CellScan scan{
+      space_,           read.start_key(), read.end_key(),         read.max_bytes(),
+      read.max_count(), stored_,          lifetime_.make_token(), read.is_digest() || read.is_aggregate()};
+  const auto consumed = read.is_aggregate() ? add_cell_consumer(scan) : nullptr;
+  const auto scan_space = [this, work_class = static_cast<WorkClass>(read.priority())](
+                              CellScan space_scan, std::function<void(CellPage)> handle_page) {
+    store_.scan(std::move(space_scan), work_class, lifetime_.bind(std::move(handle_page)));
   };
-  auto finish_read = [this, sender, read, done = std::move(done)](CellPage page) {
+  auto finish_read = [this, sender, read = read, end_key = scan.end_key, consumed,
+                      done = std::move(done)](CellPage page) mutable {
     active_calls_.erase({sender, read.call_id()});
-    done(merge_page(read, std::move(page)));
+    const bool is_shortened = end_key != read.end_key();
+    read.set_end_key(end_key);
+    wire::ScanReadReply reply = merge_page(read, std::move(page), consumed ? *consumed : RecordTotals());
+    if (is_shortened && reply.next_key().empty()) reply.set_next_key(end_key);
+    done(std::move(reply));
   };
-  if (!stored_changes_) return scan_space(space_, stored_, std::move(finish_read));
-  scan_space(stored_changes_->get_space(), nullptr, [this, scan_space, finish_read](CellPage changes) {
-    scan_space(space_, stored_, [finish_read, changes = std::move(changes)](CellPage base) mutable {
+  if (!stored_changes_) return scan_space(std::move(scan), std::move(finish_read));
+  CellScan changes_scan = scan;
+  changes_scan.space = stored_changes_->get_space();
+  changes_scan.snapshot = nullptr;
+  scan_space(std::move(changes_scan), [scan, scan_space, finish_read](CellPage changes) {
+    scan_space(scan, [finish_read = finish_read, changes = std::move(changes)](CellPage base) mutable {
       finish_read(override_page(std::move(base), std::move(changes)));
     });
   });
 }
 
-wire::ScanReadReply RecordSnapshot::merge_page(const wire::ScanRead& read, CellPage page) const {
+std::shared_ptr<const RecordTotals> RecordSnapshot::add_cell_consumer(CellScan& scan) const {
+  const auto consumer = std::make_shared<CellConsumer>(scan.max_count, scan.max_bytes);
+  scan.max_count = std::min(scan.max_count, kMaxMergedCount);
+  for (auto change = changes_.lower_bound(scan.start_key);
+       change != changes_.end() && change->first < scan.end_key; ++change) {
+    if (consumer->changed_keys.size() == scan.max_count) {
+      scan.end_key = change->first;
+    } else {
+      consumer->changed_keys.push_back(change->first);
+    }
+  }
+  // The keys of the changes on the disk are not known here.
+  if (stored_changes_) return nullptr;
+  scan.max_count = consumer->changed_keys.size() + 1;
+  scan.try_consume_cell = std::bind_front(&CellConsumer::try_consume, consumer);
+  return {consumer, &consumer->totals};
+}
+
+wire::ScanReadReply RecordSnapshot::merge_page(const wire::ScanRead& read, CellPage page,
+                                               RecordTotals totals) const {
   wire::ScanReadReply reply;
   if (read.start_key() >= read.end_key()) return reply;
   if (!page.is_last) reply.set_next_key(page.cells.back().first + '\0');
@@ -149,6 +203,12 @@ wire::ScanReadReply RecordSnapshot::merge_page(const wire::ScanRead& read, CellP
       record.set_version(std::max(record.version(), applied->add_version));
     }
     if (record.version() == 0) continue;
+    // It reaches no limit, so the reply covers the whole page, as the consumed cells do.
+    if (read.is_aggregate()) {
+      totals.add_record(record.value().has_integer() ? std::optional(record.value().integer())
+                                                     : std::nullopt);
+      continue;
+    }
     record.set_key(key);
     const size_t record_bytes = record.ByteSizeLong();
     bytes += record_bytes;
@@ -161,6 +221,7 @@ wire::ScanReadReply RecordSnapshot::merge_page(const wire::ScanRead& read, CellP
     if (record_bytes > read.max_bytes()) record.clear_value();
     *reply.add_records() = std::move(record);
   }
+  if (read.is_aggregate()) *reply.mutable_totals() = totals.encode();
   return reply;
 }
 

@@ -6,6 +6,7 @@
 #include "common/keys.h"
 #include "replication/cell_buffer.h"
 #include "transaction/record_operation.h"
+#include "transaction/snapshot/record_totals.h"
 #include "transaction/snapshot/scratch_cells.h"
 #include "twinstore/wire/scan.pb.h"
 
@@ -52,7 +53,10 @@ class RecordSnapshot {
     Timestamp add_version = 0;
   };
 
-  [[nodiscard]] wire::ScanReadReply merge_page(const wire::ScanRead& read, CellPage page) const;
+  // Adds to `scan` a consumer of the stored cells that have no change, and returns its totals.
+  std::shared_ptr<const RecordTotals> add_cell_consumer(CellScan& scan) const;
+  [[nodiscard]] wire::ScanReadReply merge_page(const wire::ScanRead& read, CellPage page,
+                                               RecordTotals totals) const;
 
   DiskStore& store_;
   const CellSpace space_;

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file twinstore/v1/record.proto.
  */
 export const file_twinstore_v1_record: GenFile = /*@__PURE__*/
-  fileDesc("Chl0d2luc3RvcmUvdjEvcmVjb3JkLnByb3RvEgx0d2luc3RvcmUudjEiQgoFVmFsdWUSDgoEdGV4dBgBIAEoCUgAEg4KBGRhdGEYAiABKAxIABIRCgdpbnRlZ2VyGAMgASgSSABCBgoEa2luZCJKCgZSZWNvcmQSCwoDa2V5GAEgASgJEg8KB3ZlcnNpb24YAiABKAQSIgoFdmFsdWUYAyABKAsyEy50d2luc3RvcmUudjEuVmFsdWUiGgoKR2V0UmVxdWVzdBIMCgRrZXlzGAEgAygJIjQKC0dldFJlc3BvbnNlEiUKB3JlY29yZHMYASADKAsyFC50d2luc3RvcmUudjEuUmVjb3JkIikKCUNvbmRpdGlvbhILCgNrZXkYASABKAkSDwoHdmVyc2lvbhgCIAEoBCIqCgNBZGQSDQoFZGVsdGEYASABKBISFAoMcmV0dXJuX3ZhbHVlGAIgASgIIggKBkRlbGV0ZSKSAQoITXV0YXRpb24SCwoDa2V5GAEgASgJEiIKA3B1dBgCIAEoCzITLnR3aW5zdG9yZS52MS5WYWx1ZUgAEiAKA2FkZBgDIAEoCzIRLnR3aW5zdG9yZS52MS5BZGRIABImCgZkZWxldGUYBCABKAsyFC50d2luc3RvcmUudjEuRGVsZXRlSABCCwoJb3BlcmF0aW9uIqACCg1Db21taXRSZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEisKCmNvbmRpdGlvbnMYAiADKAsyFy50d2luc3RvcmUudjEuQ29uZGl0aW9uEikKCW11dGF0aW9ucxgDIAMoCzIWLnR3aW5zdG9yZS52MS5NdXRhdGlvbhITCgtvdXRjb21lX2tleRgIIAEoCRIPCgdhdHRlbXB0GAkgASgNEhsKE3VzZXNfa2V5c3BhY2VfbmFtZXMYCiABKAgSJAoccmVzZW5kX21heV9jaGFuZ2VfY29uZGl0aW9ucxgEIAEoCBIUCgxyb3VuZF9udW1iZXIYBSABKA0SFAoMdW5kb192ZXJzaW9uGA8gASgESgQIBhAHSgQIBxAIIicKCUFkZFJlc3VsdBILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKBIilwIKDkNvbW1pdFJlc3BvbnNlEiYKB291dGNvbWUYASABKA4yFS50d2luc3RvcmUudjEuT3V0Y29tZRIPCgd2ZXJzaW9uGAIgASgEEiwKCmR1cmFiaWxpdHkYAyABKA4yGC50d2luc3RvcmUudjEuRHVyYWJpbGl0eRInCgljb25mbGljdHMYBCADKAsyFC50d2luc3RvcmUudjEuUmVjb3JkEigKB3Jlc3VsdHMYBSADKAsyFy50d2luc3RvcmUudjEuQWRkUmVzdWx0EhkKDG5leHRfYXR0ZW1wdBgHIAEoDUgAiAEBEhkKEW9yaWdpbl9jbHVzdGVyX2lkGA8gASgJQg8KDV9uZXh0X2F0dGVtcHRKBAgGEAci4QEKC1NjYW5SZXF1ZXN0Eg4KBnByZWZpeBgBIAEoCRIRCglzdGFydF9rZXkYAiABKAkSDwoHZW5kX2tleRgDIAEoCRINCgVsaW1pdBgEIAEoDRISCgpwYWdlX3Rva2VuGAUgASgJEhcKD3BhcnRpdGlvbl9jb3VudBgGIAEoDRITCgtzaW5nbGVfcGFnZRgKIAEoCBIYChByZWxlYXNlX3NuYXBzaG90GAsgASgIEhgKEG91dGNvbWVfa2V5c3BhY2UYDyABKAkSGQoRYWxsb3dfc3RhbGVfcGFnZXMYZCABKAgisAEKDFNjYW5SZXNwb25zZRIlCgdyZWNvcmRzGAEgAygLMhQudHdpbnN0b3JlLnYxLlJlY29yZBIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAkSFAoMc3RhbGVuZXNzX21zGAMgASgEEhgKEHBhcnRpdGlvbl90b2tlbnMYBCADKAkSFgoObmV4dF9zdGFydF9rZXkYCiABKAkSGAoQc25hcHNob3RfdmVyc2lvbhgPIAEoBCJOChJSZWFkQ2hhbmdlc1JlcXVlc3QSDgoGcHJlZml4GAEgASgJEg0KBXRva2VuGAIgASgJEhkKEWluY2x1ZGVzX291dGNvbWVzGAMgASgIIqoBCgZDaGFuZ2USJAoGcmVjb3JkGAEgASgLMhQudHdpbnN0b3JlLnYxLlJlY29yZBIWCg5jb21taXRfdmVyc2lvbhgCIAEoBBIWCg50cmFuc2FjdGlvbl9pZBgDIAEoCRISCgVkZWx0YRgEIAEoEkgAiAEBEhoKDXJldHVybnNfdmFsdWUYDyABKAhIAYgBAUIICgZfZGVsdGFCEAoOX3JldHVybnNfdmFsdWUitwEKE1JlYWRDaGFuZ2VzUmVzcG9uc2USJQoHY2hhbmdlcxgBIAMoCzIULnR3aW5zdG9yZS52MS5DaGFuZ2USEgoKbmV4dF90b2tlbhgCIAEoCRIVCg1zdGFydF92ZXJzaW9uGAMgASgEEhgKEGNvbXBsZXRlX3ZlcnNpb24YBCABKAQSFAoMaXNfY2F1Z2h0X3VwGAUgASgIEh4KFmhhc191bmF2YWlsYWJsZV92b2x1bWUYBiABKAgiagoVR2V0VHJhbnNhY3Rpb25SZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEgsKA2tleRgCIAEoCRITCgtvdXRjb21lX2tleRgDIAEoCRIXCg9hYm9ydF9pZl9hYnNlbnQYBCABKAgiEgoQR2V0Um91dGVzUmVxdWVzdCLnAgoRR2V0Um91dGVzUmVzcG9uc2USEAoIcmV2aXNpb24YASABKAQSMwoFbm9kZXMYAiADKAsyJC50d2luc3RvcmUudjEuR2V0Um91dGVzUmVzcG9uc2UuTm9kZRI7CglrZXlzcGFjZXMYAyADKAsyKC50d2luc3RvcmUudjEuR2V0Um91dGVzUmVzcG9uc2UuS2V5c3BhY2USEgoKY2x1c3Rlcl9pZBgEIAEoCRI/Cgt3cml0ZV9zY29wZRgFIAEoCzIqLnR3aW5zdG9yZS52MS5HZXRSb3V0ZXNSZXNwb25zZS5Xcml0ZVNjb3BlGi8KBE5vZGUSDAoEbmFtZRgBIAEoCRIMCgRzaXRlGAIgASgJEgsKA3VybBgDIAEoCRooCghLZXlzcGFjZRIMCgRuYW1lGAEgASgJEg4KBm93bmVycxgCIAMoERoeCgpXcml0ZVNjb3BlEhAKCHByZWZpeGVzGAEgAygJKoMBCgdPdXRjb21lEhcKE09VVENPTUVfVU5TUEVDSUZJRUQQABIVChFPVVRDT01FX0NPTU1JVFRFRBABEhwKGE9VVENPTUVfQ09ORElUSU9OX0ZBSUxFRBACEhUKEU9VVENPTUVfTk9UX0ZPVU5EEAMSEwoPT1VUQ09NRV9BQk9SVEVEEAQqYgoKRHVyYWJpbGl0eRIaChZEVVJBQklMSVRZX1VOU1BFQ0lGSUVEEAASHgoaRFVSQUJJTElUWV9UV09fRElTS19HUk9VUFMQARIYChREVVJBQklMSVRZX1RXT19TSVRFUxACMsYDCg1SZWNvcmRTZXJ2aWNlEjoKA0dldBIYLnR3aW5zdG9yZS52MS5HZXRSZXF1ZXN0GhkudHdpbnN0b3JlLnYxLkdldFJlc3BvbnNlEkMKBkNvbW1pdBIbLnR3aW5zdG9yZS52MS5Db21taXRSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNvbW1pdFJlc3BvbnNlEj0KBFNjYW4SGS50d2luc3RvcmUudjEuU2NhblJlcXVlc3QaGi50d2luc3RvcmUudjEuU2NhblJlc3BvbnNlElIKC1JlYWRDaGFuZ2VzEiAudHdpbnN0b3JlLnYxLlJlYWRDaGFuZ2VzUmVxdWVzdBohLnR3aW5zdG9yZS52MS5SZWFkQ2hhbmdlc1Jlc3BvbnNlElMKDkdldFRyYW5zYWN0aW9uEiMudHdpbnN0b3JlLnYxLkdldFRyYW5zYWN0aW9uUmVxdWVzdBocLnR3aW5zdG9yZS52MS5Db21taXRSZXNwb25zZRJMCglHZXRSb3V0ZXMSHi50d2luc3RvcmUudjEuR2V0Um91dGVzUmVxdWVzdBofLnR3aW5zdG9yZS52MS5HZXRSb3V0ZXNSZXNwb25zZUI3Cgx0d2luc3RvcmUudjFCC1JlY29yZFByb3RvUAFaGHR3aW5zdG9yZS92MTt0d2luc3RvcmV2MWIGcHJvdG8z");
+  fileDesc("Chl0d2luc3RvcmUvdjEvcmVjb3JkLnByb3RvEgx0d2luc3RvcmUudjEiQgoFVmFsdWUSDgoEdGV4dBgBIAEoCUgAEg4KBGRhdGEYAiABKAxIABIRCgdpbnRlZ2VyGAMgASgSSABCBgoEa2luZCJKCgZSZWNvcmQSCwoDa2V5GAEgASgJEg8KB3ZlcnNpb24YAiABKAQSIgoFdmFsdWUYAyABKAsyEy50d2luc3RvcmUudjEuVmFsdWUiMAoKR2V0UmVxdWVzdBIMCgRrZXlzGAEgAygJEhQKDG5lYXJlc3RfY29weRgCIAEoCCJKCgtHZXRSZXNwb25zZRIlCgdyZWNvcmRzGAEgAygLMhQudHdpbnN0b3JlLnYxLlJlY29yZBIUCgxtYXlfYmVfc3RhbGUYAiABKAgiXQoJQ29uZGl0aW9uEgsKA2tleRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgEEg4KBnByZWZpeBgDIAEoCRIRCglzdGFydF9rZXkYBCABKAkSDwoHZW5kX2tleRgFIAEoCSIqCgNBZGQSDQoFZGVsdGEYASABKBISFAoMcmV0dXJuX3ZhbHVlGAIgASgIIggKBkRlbGV0ZSKSAQoITXV0YXRpb24SCwoDa2V5GAEgASgJEiIKA3B1dBgCIAEoCzITLnR3aW5zdG9yZS52MS5WYWx1ZUgAEiAKA2FkZBgDIAEoCzIRLnR3aW5zdG9yZS52MS5BZGRIABImCgZkZWxldGUYBCABKAsyFC50d2luc3RvcmUudjEuRGVsZXRlSABCCwoJb3BlcmF0aW9uIqACCg1Db21taXRSZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEisKCmNvbmRpdGlvbnMYAiADKAsyFy50d2luc3RvcmUudjEuQ29uZGl0aW9uEikKCW11dGF0aW9ucxgDIAMoCzIWLnR3aW5zdG9yZS52MS5NdXRhdGlvbhITCgtvdXRjb21lX2tleRgIIAEoCRIPCgdhdHRlbXB0GAkgASgNEhsKE3VzZXNfa2V5c3BhY2VfbmFtZXMYCiABKAgSJAoccmVzZW5kX21heV9jaGFuZ2VfY29uZGl0aW9ucxgEIAEoCBIUCgxyb3VuZF9udW1iZXIYBSABKA0SFAoMdW5kb192ZXJzaW9uGA8gASgESgQIBhAHSgQIBxAIIicKCUFkZFJlc3VsdBILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKBIilwIKDkNvbW1pdFJlc3BvbnNlEiYKB291dGNvbWUYASABKA4yFS50d2luc3RvcmUudjEuT3V0Y29tZRIPCgd2ZXJzaW9uGAIgASgEEiwKCmR1cmFiaWxpdHkYAyABKA4yGC50d2luc3RvcmUudjEuRHVyYWJpbGl0eRInCgljb25mbGljdHMYBCADKAsyFC50d2luc3RvcmUudjEuUmVjb3JkEigKB3Jlc3VsdHMYBSADKAsyFy50d2luc3RvcmUudjEuQWRkUmVzdWx0EhkKDG5leHRfYXR0ZW1wdBgHIAEoDUgAiAEBEhkKEW9yaWdpbl9jbHVzdGVyX2lkGA8gASgJQg8KDV9uZXh0X2F0dGVtcHRKBAgGEAcivQIKC1NjYW5SZXF1ZXN0Eg4KBnByZWZpeBgBIAEoCRIRCglzdGFydF9rZXkYAiABKAkSDwoHZW5kX2tleRgDIAEoCRINCgVsaW1pdBgEIAEoDRISCgpwYWdlX3Rva2VuGAUgASgJEhcKD3BhcnRpdGlvbl9jb3VudBgGIAEoDRITCgtzaW5nbGVfcGFnZRgKIAEoCBIYChByZWxlYXNlX3NuYXBzaG90GAsgASgIEhQKDG5lYXJlc3RfY29weRgMIAEoCBIWCg5yZW5ld19zbmFwc2hvdBgNIAEoCBIRCglhZ2dyZWdhdGUYByABKAgSGQoRc25hcHNob3RfcHJlZml4ZXMYCCADKAkSGAoQb3V0Y29tZV9rZXlzcGFjZRgPIAEoCRIZChFhbGxvd19zdGFsZV9wYWdlcxhkIAEoCCJCCgZUb3RhbHMSFAoMcmVjb3JkX2NvdW50GAEgASgEEhUKDWludGVnZXJfY291bnQYAiABKAQSCwoDc3VtGAMgASgJIoQCCgxTY2FuUmVzcG9uc2USJQoHcmVjb3JkcxgBIAMoCzIULnR3aW5zdG9yZS52MS5SZWNvcmQSFwoPbmV4dF9wYWdlX3Rva2VuGAIgASgJEhQKDHN0YWxlbmVzc19tcxgDIAEoBBIYChBwYXJ0aXRpb25fdG9rZW5zGAQgAygJEiQKBnRvdGFscxgFIAEoCzIULnR3aW5zdG9yZS52MS5Ub3RhbHMSFgoOc25hcHNob3RfdG9rZW4YBiABKAkSFAoMbWF5X2JlX3N0YWxlGAcgASgIEhYKDm5leHRfc3RhcnRfa2V5GAogASgJEhgKEHNuYXBzaG90X3ZlcnNpb24YDyABKAQiTgoSUmVhZENoYW5nZXNSZXF1ZXN0Eg4KBnByZWZpeBgBIAEoCRINCgV0b2tlbhgCIAEoCRIZChFpbmNsdWRlc19vdXRjb21lcxgDIAEoCCKqAQoGQ2hhbmdlEiQKBnJlY29yZBgBIAEoCzIULnR3aW5zdG9yZS52MS5SZWNvcmQSFgoOY29tbWl0X3ZlcnNpb24YAiABKAQSFgoOdHJhbnNhY3Rpb25faWQYAyABKAkSEgoFZGVsdGEYBCABKBJIAIgBARIaCg1yZXR1cm5zX3ZhbHVlGA8gASgISAGIAQFCCAoGX2RlbHRhQhAKDl9yZXR1cm5zX3ZhbHVlIrcBChNSZWFkQ2hhbmdlc1Jlc3BvbnNlEiUKB2NoYW5nZXMYASADKAsyFC50d2luc3RvcmUudjEuQ2hhbmdlEhIKCm5leHRfdG9rZW4YAiABKAkSFQoNc3RhcnRfdmVyc2lvbhgDIAEoBBIYChBjb21wbGV0ZV92ZXJzaW9uGAQgASgEEhQKDGlzX2NhdWdodF91cBgFIAEoCBIeChZoYXNfdW5hdmFpbGFibGVfdm9sdW1lGAYgASgIImoKFUdldFRyYW5zYWN0aW9uUmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRILCgNrZXkYAiABKAkSEwoLb3V0Y29tZV9rZXkYAyABKAkSFwoPYWJvcnRfaWZfYWJzZW50GAQgASgIIhIKEEdldFJvdXRlc1JlcXVlc3Qi5wIKEUdldFJvdXRlc1Jlc3BvbnNlEhAKCHJldmlzaW9uGAEgASgEEjMKBW5vZGVzGAIgAygLMiQudHdpbnN0b3JlLnYxLkdldFJvdXRlc1Jlc3BvbnNlLk5vZGUSOwoJa2V5c3BhY2VzGAMgAygLMigudHdpbnN0b3JlLnYxLkdldFJvdXRlc1Jlc3BvbnNlLktleXNwYWNlEhIKCmNsdXN0ZXJfaWQYBCABKAkSPwoLd3JpdGVfc2NvcGUYBSABKAsyKi50d2luc3RvcmUudjEuR2V0Um91dGVzUmVzcG9uc2UuV3JpdGVTY29wZRovCgROb2RlEgwKBG5hbWUYASABKAkSDAoEc2l0ZRgCIAEoCRILCgN1cmwYAyABKAkaKAoIS2V5c3BhY2USDAoEbmFtZRgBIAEoCRIOCgZvd25lcnMYAiADKBEaHgoKV3JpdGVTY29wZRIQCghwcmVmaXhlcxgBIAMoCSqDAQoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASFQoRT1VUQ09NRV9DT01NSVRURUQQARIcChhPVVRDT01FX0NPTkRJVElPTl9GQUlMRUQQAhIVChFPVVRDT01FX05PVF9GT1VORBADEhMKD09VVENPTUVfQUJPUlRFRBAEKmIKCkR1cmFiaWxpdHkSGgoWRFVSQUJJTElUWV9VTlNQRUNJRklFRBAAEh4KGkRVUkFCSUxJVFlfVFdPX0RJU0tfR1JPVVBTEAESGAoURFVSQUJJTElUWV9UV09fU0lURVMQAjLGAwoNUmVjb3JkU2VydmljZRI6CgNHZXQSGC50d2luc3RvcmUudjEuR2V0UmVxdWVzdBoZLnR3aW5zdG9yZS52MS5HZXRSZXNwb25zZRJDCgZDb21taXQSGy50d2luc3RvcmUudjEuQ29tbWl0UmVxdWVzdBocLnR3aW5zdG9yZS52MS5Db21taXRSZXNwb25zZRI9CgRTY2FuEhkudHdpbnN0b3JlLnYxLlNjYW5SZXF1ZXN0GhoudHdpbnN0b3JlLnYxLlNjYW5SZXNwb25zZRJSCgtSZWFkQ2hhbmdlcxIgLnR3aW5zdG9yZS52MS5SZWFkQ2hhbmdlc1JlcXVlc3QaIS50d2luc3RvcmUudjEuUmVhZENoYW5nZXNSZXNwb25zZRJTCg5HZXRUcmFuc2FjdGlvbhIjLnR3aW5zdG9yZS52MS5HZXRUcmFuc2FjdGlvblJlcXVlc3QaHC50d2luc3RvcmUudjEuQ29tbWl0UmVzcG9uc2USTAoJR2V0Um91dGVzEh4udHdpbnN0b3JlLnYxLkdldFJvdXRlc1JlcXVlc3QaHy50d2luc3RvcmUudjEuR2V0Um91dGVzUmVzcG9uc2VCNwoMdHdpbnN0b3JlLnYxQgtSZWNvcmRQcm90b1ABWhh0d2luc3RvcmUvdjE7dHdpbnN0b3JldjFiBnByb3RvMw");
 
 /**
  * @generated from message twinstore.v1.Value
@@ -86,6 +86,14 @@ export type GetRequest = Message<"twinstore.v1.GetRequest"> & {
    * @generated from field: repeated string keys = 1;
    */
   keys: string[];
+
+  /**
+   * Lets a copy in the receiving node's site answer for an owner in the other site. Act on such records only after
+   * a Commit has validated their versions.
+   *
+   * @generated from field: bool nearest_copy = 2;
+   */
+  nearestCopy: boolean;
 };
 
 /**
@@ -105,6 +113,13 @@ export type GetResponse = Message<"twinstore.v1.GetResponse"> & {
    * @generated from field: repeated twinstore.v1.Record records = 1;
    */
   records: Record[];
+
+  /**
+   * With `nearest_copy`: some records are from a copy, and may lack acknowledged writes.
+   *
+   * @generated from field: bool may_be_stale = 2;
+   */
+  mayBeStale: boolean;
 };
 
 /**
@@ -115,10 +130,14 @@ export const GetResponseSchema: GenMessage<GetResponse> = /*@__PURE__*/
   messageDesc(file_twinstore_v1_record, 3);
 
 /**
+ * Has either `key` or `prefix`.
+ *
  * @generated from message twinstore.v1.Condition
  */
 export type Condition = Message<"twinstore.v1.Condition"> & {
   /**
+   * The record has `version`.
+   *
    * @generated from field: string key = 1;
    */
   key: string;
@@ -127,6 +146,28 @@ export type Condition = Message<"twinstore.v1.Condition"> & {
    * @generated from field: uint64 version = 2;
    */
   version: bigint;
+
+  /**
+   * A range condition: each key of the range is absent, unless the request has a condition on that key. The prefix
+   * must contain a whole {tag}.
+   *
+   * @generated from field: string prefix = 3;
+   */
+  prefix: string;
+
+  /**
+   * Inclusive.
+   *
+   * @generated from field: string start_key = 4;
+   */
+  startKey: string;
+
+  /**
+   * Exclusive.
+   *
+   * @generated from field: string end_key = 5;
+   */
+  endKey: string;
 };
 
 /**
@@ -231,7 +272,7 @@ export type CommitRequest = Message<"twinstore.v1.CommitRequest"> & {
   conditions: Condition[];
 
   /**
-   * At most one per key.
+   * At most one per key, except that several adds count as one add of their sum.
    *
    * @generated from field: repeated twinstore.v1.Mutation mutations = 3;
    */
@@ -345,7 +386,7 @@ export type CommitResponse = Message<"twinstore.v1.CommitResponse"> & {
   conflicts: Record[];
 
   /**
-   * One per add with return_value, in key order.
+   * One per key that has an add with return_value, in key order.
    *
    * @generated from field: repeated twinstore.v1.AddResult results = 5;
    */
@@ -428,6 +469,35 @@ export type ScanRequest = Message<"twinstore.v1.ScanRequest"> & {
   releaseSnapshot: boolean;
 
   /**
+   * As in GetRequest. It needs `single_page`, and a prefix with a whole {tag}. A copy's page is no snapshot.
+   *
+   * @generated from field: bool nearest_copy = 12;
+   */
+  nearestCopy: boolean;
+
+  /**
+   * With a page token: keeps the scan's snapshot for another 60 seconds, and returns no records.
+   *
+   * @generated from field: bool renew_snapshot = 13;
+   */
+  renewSnapshot: boolean;
+
+  /**
+   * Returns `totals` instead of records. A page then ends after about `limit` records, if that is not 0.
+   *
+   * @generated from field: bool aggregate = 7;
+   */
+  aggregate: boolean;
+
+  /**
+   * Instead of a range: opens one snapshot of these prefixes, and returns `snapshot_token` and no records. Each
+   * starts with "KEYSPACE/".
+   *
+   * @generated from field: repeated string snapshot_prefixes = 8;
+   */
+  snapshotPrefixes: string[];
+
+  /**
    * For backups: reads this keyspace's stored outcomes instead of records. A key is U+0001 and a cell id.
    *
    * @generated from field: string outcome_keyspace = 15;
@@ -448,6 +518,35 @@ export type ScanRequest = Message<"twinstore.v1.ScanRequest"> & {
  */
 export const ScanRequestSchema: GenMessage<ScanRequest> = /*@__PURE__*/
   messageDesc(file_twinstore_v1_record, 11);
+
+/**
+ * @generated from message twinstore.v1.Totals
+ */
+export type Totals = Message<"twinstore.v1.Totals"> & {
+  /**
+   * @generated from field: uint64 record_count = 1;
+   */
+  recordCount: bigint;
+
+  /**
+   * The records that hold an integer, and their exact sum in decimal, which may exceed 64 bits.
+   *
+   * @generated from field: uint64 integer_count = 2;
+   */
+  integerCount: bigint;
+
+  /**
+   * @generated from field: string sum = 3;
+   */
+  sum: string;
+};
+
+/**
+ * Describes the message twinstore.v1.Totals.
+ * Use `create(TotalsSchema)` to create a new message.
+ */
+export const TotalsSchema: GenMessage<Totals> = /*@__PURE__*/
+  messageDesc(file_twinstore_v1_record, 12);
 
 /**
  * @generated from message twinstore.v1.ScanResponse
@@ -480,6 +579,28 @@ export type ScanResponse = Message<"twinstore.v1.ScanResponse"> & {
   partitionTokens: string[];
 
   /**
+   * With `aggregate`, on the last page only: the totals of the whole range.
+   *
+   * @generated from field: twinstore.v1.Totals totals = 5;
+   */
+  totals?: Totals;
+
+  /**
+   * The first page token of any range within one of `snapshot_prefixes`. It can be used many times, until it is
+   * sent with `release_snapshot`.
+   *
+   * @generated from field: string snapshot_token = 6;
+   */
+  snapshotToken: string;
+
+  /**
+   * As in GetResponse.
+   *
+   * @generated from field: bool may_be_stale = 7;
+   */
+  mayBeStale: boolean;
+
+  /**
    * With `single_page`: the first key after this page; empty at the end of the range.
    *
    * @generated from field: string next_start_key = 10;
@@ -487,7 +608,7 @@ export type ScanResponse = Message<"twinstore.v1.ScanResponse"> & {
   nextStartKey: string;
 
   /**
-   * With `partition_tokens`: the snapshot holds exactly the transactions up to this version.
+   * With `partition_tokens` or `snapshot_token`: the snapshot holds exactly the transactions up to this version.
    *
    * @generated from field: uint64 snapshot_version = 15;
    */
@@ -499,7 +620,7 @@ export type ScanResponse = Message<"twinstore.v1.ScanResponse"> & {
  * Use `create(ScanResponseSchema)` to create a new message.
  */
 export const ScanResponseSchema: GenMessage<ScanResponse> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_record, 12);
+  messageDesc(file_twinstore_v1_record, 13);
 
 /**
  * @generated from message twinstore.v1.ReadChangesRequest
@@ -530,7 +651,7 @@ export type ReadChangesRequest = Message<"twinstore.v1.ReadChangesRequest"> & {
  * Use `create(ReadChangesRequestSchema)` to create a new message.
  */
 export const ReadChangesRequestSchema: GenMessage<ReadChangesRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_record, 13);
+  messageDesc(file_twinstore_v1_record, 14);
 
 /**
  * One mutation of a committed transaction.
@@ -578,7 +699,7 @@ export type Change = Message<"twinstore.v1.Change"> & {
  * Use `create(ChangeSchema)` to create a new message.
  */
 export const ChangeSchema: GenMessage<Change> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_record, 14);
+  messageDesc(file_twinstore_v1_record, 15);
 
 /**
  * @generated from message twinstore.v1.ReadChangesResponse
@@ -630,7 +751,7 @@ export type ReadChangesResponse = Message<"twinstore.v1.ReadChangesResponse"> & 
  * Use `create(ReadChangesResponseSchema)` to create a new message.
  */
 export const ReadChangesResponseSchema: GenMessage<ReadChangesResponse> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_record, 15);
+  messageDesc(file_twinstore_v1_record, 16);
 
 /**
  * @generated from message twinstore.v1.GetTransactionRequest
@@ -670,7 +791,7 @@ export type GetTransactionRequest = Message<"twinstore.v1.GetTransactionRequest"
  * Use `create(GetTransactionRequestSchema)` to create a new message.
  */
 export const GetTransactionRequestSchema: GenMessage<GetTransactionRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_record, 16);
+  messageDesc(file_twinstore_v1_record, 17);
 
 /**
  * @generated from message twinstore.v1.GetRoutesRequest
@@ -683,7 +804,7 @@ export type GetRoutesRequest = Message<"twinstore.v1.GetRoutesRequest"> & {
  * Use `create(GetRoutesRequestSchema)` to create a new message.
  */
 export const GetRoutesRequestSchema: GenMessage<GetRoutesRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_record, 17);
+  messageDesc(file_twinstore_v1_record, 18);
 
 /**
  * @generated from message twinstore.v1.GetRoutesResponse
@@ -722,7 +843,7 @@ export type GetRoutesResponse = Message<"twinstore.v1.GetRoutesResponse"> & {
  * Use `create(GetRoutesResponseSchema)` to create a new message.
  */
 export const GetRoutesResponseSchema: GenMessage<GetRoutesResponse> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_record, 18);
+  messageDesc(file_twinstore_v1_record, 19);
 
 /**
  * @generated from message twinstore.v1.GetRoutesResponse.Node
@@ -749,7 +870,7 @@ export type GetRoutesResponse_Node = Message<"twinstore.v1.GetRoutesResponse.Nod
  * Use `create(GetRoutesResponse_NodeSchema)` to create a new message.
  */
 export const GetRoutesResponse_NodeSchema: GenMessage<GetRoutesResponse_Node> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_record, 18, 0);
+  messageDesc(file_twinstore_v1_record, 19, 0);
 
 /**
  * @generated from message twinstore.v1.GetRoutesResponse.Keyspace
@@ -773,7 +894,7 @@ export type GetRoutesResponse_Keyspace = Message<"twinstore.v1.GetRoutesResponse
  * Use `create(GetRoutesResponse_KeyspaceSchema)` to create a new message.
  */
 export const GetRoutesResponse_KeyspaceSchema: GenMessage<GetRoutesResponse_Keyspace> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_record, 18, 1);
+  messageDesc(file_twinstore_v1_record, 19, 1);
 
 /**
  * @generated from message twinstore.v1.GetRoutesResponse.WriteScope
@@ -790,7 +911,7 @@ export type GetRoutesResponse_WriteScope = Message<"twinstore.v1.GetRoutesRespon
  * Use `create(GetRoutesResponse_WriteScopeSchema)` to create a new message.
  */
 export const GetRoutesResponse_WriteScopeSchema: GenMessage<GetRoutesResponse_WriteScope> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_record, 18, 2);
+  messageDesc(file_twinstore_v1_record, 19, 2);
 
 /**
  * @generated from enum twinstore.v1.Outcome
