@@ -22,6 +22,7 @@ add_test(NAME packaging.client_links_into_shared_library COMMAND ${CMAKE_CXX_COM
   -Wl,--whole-archive ${installed_archives} -Wl,--no-whole-archive -o client_link_test.so)
 # The two clients, the event loop and HTTP client that an asynchronous one runs on, and what these headers include.
 set(public_headers client/blocking_client.h client/client.h client/client_config.h client/transaction.h
+  client/blocking_transaction.h client/snapshot.h client/transaction_context.h
   client/busy_retry.h net/event_loop.h net/http_client.h net/tls_context.h common/connect_protocol.h common/http.h
   common/ids.h common/message_codec.h common/result.h common/runtime.h common/tls_files.h)
 foreach(header ${public_headers})

@@ -1,4 +1,4 @@
-// twinstore get, scan, put, delete, commit and transaction.
+// twinstore get, scan, aggregate, put, delete, commit and transaction.
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
@@ -24,6 +24,7 @@ struct WriteArguments {
   std::optional<uint32_t> attempt;
   std::string key;
   std::optional<uint64_t> expected_version;
+  std::vector<std::string> empty_prefixes;
   std::optional<std::string> text;
   std::optional<std::string> integer;
   std::string path;
@@ -85,6 +86,37 @@ Result<int> scan_records(const ClientArguments& arguments, v1::ScanRequest reque
   return 0;
 }
 
+Result<int> aggregate_records(const ClientArguments& arguments, const std::vector<std::string>& prefixes) {
+  const auto client = arguments.create_client({});
+  if (!client) return tl::unexpected(client.error());
+  std::vector<v1::Totals> all_totals;
+  const auto aggregate_prefixes = [&](const Snapshot& snapshot) -> Result<> {
+    for (const std::string& prefix : prefixes) {
+      v1::ScanRequest request;
+      request.set_prefix(prefix);
+      request.set_page_token(snapshot.token);
+      // The totals are printed only at the end, however long that takes.
+      request.set_allow_stale_pages(true);
+      Result<v1::Totals> totals = (*client)->aggregate(request, arguments.get_call_options());
+      if (!totals) return tl::unexpected(totals.error());
+      all_totals.push_back(std::move(*totals));
+    }
+    return {};
+  };
+  const Result<> aggregated = prefixes.size() == 1 ? aggregate_prefixes({})
+                                                   : (*client)->read_snapshot(prefixes, aggregate_prefixes,
+                                                                              arguments.get_call_options());
+  if (!aggregated) return tl::unexpected(aggregated.error());
+  std::vector<std::vector<std::string>> rows = {{"PREFIX", "RECORDS", "INTEGERS", "SUM"}};
+  for (size_t index = 0; const v1::Totals& totals : all_totals) {
+    if (arguments.is_json) print_json(totals);
+    rows.push_back({absl::Utf8SafeCEscape(prefixes[index++]), std::to_string(totals.record_count()),
+                    std::to_string(totals.integer_count()), totals.sum()});
+  }
+  if (!arguments.is_json) print_table(rows);
+  return 0;
+}
+
 void print_outcome(const v1::CommitResponse& response) {
   if (response.outcome() == v1::OUTCOME_NOT_FOUND) {
     fmt::print("no outcome is stored; a request in transit can still commit\n");
@@ -124,6 +156,7 @@ Result<int> commit_request(const WriteArguments& arguments, v1::CommitRequest re
   if (!arguments.transaction_id.empty()) request.set_transaction_id(arguments.transaction_id);
   if (!arguments.outcome_key.empty()) request.set_outcome_key(arguments.outcome_key);
   if (arguments.attempt) request.set_attempt(*arguments.attempt);
+  for (const std::string& prefix : arguments.empty_prefixes) request.add_conditions()->set_prefix(prefix);
   const bool is_id_generated = request.transaction_id().empty();
   if (is_id_generated) request.set_transaction_id((*client)->generate_transaction_id());
   // With the caller's id, a key chosen here could differ between runs, and both would commit.
@@ -225,6 +258,11 @@ std::shared_ptr<WriteArguments> add_write_options(CLI::App& command, bool has_ke
       ->check(check_nonempty_value);
   command.add_option("--attempt", arguments->attempt, "After a failed condition, the next attempt's number")
       ->check(CLI::NonNegativeNumber);
+  command
+      .add_option("--if-empty", arguments->empty_prefixes,
+                  "Only if no record has this prefix, which must contain a whole {tag}; repeatable")
+      ->allow_extra_args(false)
+      ->check(check_nonempty_value);
   command.footer(
       "Exit codes: 0 committed, 1 error with nothing applied, 2 condition failed or aborted, 3 outcome "
       "unknown.");
@@ -251,6 +289,14 @@ void add_read_commands(CLI::App& app) {
       "At report priority, go on when the snapshot is over 5 minutes old");
   set_action(*scan, [=, arguments = add_client_options(*scan)] {
     return scan_records(*arguments, *request, *max_count);
+  });
+
+  CLI::App* aggregate = app.add_subcommand(
+      "aggregate", "Count records and sum their integers, for each prefix, in one snapshot");
+  auto prefixes = std::make_shared<std::vector<std::string>>();
+  aggregate->add_option("PREFIX", *prefixes, "Such as north/receipt/")->required();
+  set_action(*aggregate, [=, arguments = add_client_options(*aggregate, {.priority = "report"})] {
+    return aggregate_records(*arguments, *prefixes);
   });
 }
 

@@ -83,8 +83,11 @@ Result<> BlockingClient::scan(v1::ScanRequest request,
         std::chrono::steady_clock::now() + (request.page_token().empty() ? 0s : kMaxPagePause);
     const auto page = scan_page(request, options,
                                 [&](const Error&) { return std::chrono::steady_clock::now() < deadline; });
-    const Result<> handled = page.and_then(handle_page);
     if (page) request.set_page_token(page->next_page_token());
+    const Result<> handled = page.and_then([&](const v1::ScanResponse& response) {
+      const auto renewal = start_snapshot_renewal(client_, request, options.priority);
+      return handle_page(response);
+    });
     if (handled) continue;
     if (page && !request.page_token().empty()) {
       // If this fails, the snapshot expires by itself.
@@ -183,25 +186,6 @@ Result<> BlockingClient::follow_changes(
       std::this_thread::sleep_for(kChangePollInterval);
     }
   }
-}
-
-Result<v1::CommitResponse> BlockingClient::run_transaction(Transaction transaction, CallOptions options) {
-  static constexpr std::string_view kExceptionMessage = "build_mutations threw an exception";
-  std::exception_ptr exception;
-  transaction.build_mutations = [&exception, build_mutations = std::move(transaction.build_mutations)](
-                                    const v1::GetResponse& records, v1::CommitRequest& request) -> Result<> {
-    try {
-      return build_mutations(records, request);
-    } catch (...) {
-      exception = std::current_exception();
-      return make_error(ErrorCode::kAborted, "{}", kExceptionMessage);
-    }
-  };
-  Result<v1::CommitResponse> result = wait_for_call<v1::CommitResponse>([&](Client& client, auto done) {
-    twinstore::run_transaction(client, std::move(transaction), options, done);
-  });
-  if (!result && exception && result.error().message == kExceptionMessage) std::rethrow_exception(exception);
-  return result;
 }
 
 Result<v1::GetRoutesResponse> BlockingClient::get_routes(CallOptions options) {

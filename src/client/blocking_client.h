@@ -5,8 +5,10 @@
 #include <map>
 #include <memory>
 
+#include "client/blocking_transaction.h"
 #include "client/busy_retry.h"
 #include "client/client.h"
+#include "client/snapshot.h"
 #include "client/transaction.h"
 
 namespace twinstore {
@@ -32,11 +34,16 @@ class BlockingClient {
   Result<v1::CommitResponse> get_transaction(const v1::GetTransactionRequest& request,
                                              CallOptions options = {});
   // Passes each page to `handle_page` in key order, until the last page or the first error. An error
-  // from `handle_page` releases the snapshot.
+  // from `handle_page` releases the snapshot. It may take up to an hour for one page.
   // `options.timeout` applies to each attempt at a page. After the first page, a busy refusal is retried for
   // as long as the snapshot lasts, because it would discard the pages read so far.
   Result<> scan(v1::ScanRequest request, const std::function<Result<>(const v1::ScanResponse&)>& handle_page,
                 CallOptions options = {});
+  // Counts and sums the range of `request` on the nodes. `options.timeout` applies as in scan().
+  Result<v1::Totals> aggregate(v1::ScanRequest request, CallOptions options = {});
+  // Opens one snapshot of `prefixes`, keeps it while `function` runs, and releases it.
+  Result<> read_snapshot(const std::vector<std::string>& prefixes,
+                         const std::function<Result<>(const Snapshot&)>& function, CallOptions options = {});
   // Reads one page of the largest size, by default through the same node each time. While the cluster is busy
   // it calls `on_busy`, waits and retries, without limit.
   Result<v1::ScanResponse> scan_bulk_page(v1::ScanRequest request, CallOptions options, const Task& on_busy);
@@ -55,6 +62,9 @@ class BlockingClient {
   Result<> follow_changes(v1::ReadChangesRequest request,
                           const std::function<Result<bool>(const v1::ReadChangesResponse&)>& handle_page,
                           CallOptions options = {}, bool fails_when_stalled = false);
+  // See TransactionFunction. `function` runs on the calling thread, and its exception counts as an error.
+  Result<v1::CommitResponse> run_transaction(const std::function<Result<>(BlockingTransaction&)>& function,
+                                             const TransactionName& name = {}, CallOptions options = {});
   // `transaction.build_mutations` runs on the event loop thread, and must not call this client. Its
   // exception is treated as an error that it returns, and is rethrown on the calling thread.
   Result<v1::CommitResponse> run_transaction(Transaction transaction, CallOptions options = {});
@@ -75,6 +85,7 @@ class BlockingClient {
   std::string generate_transaction_id();
 
  private:
+  friend class BlockingTransaction;
   struct State;
   explicit BlockingClient(std::unique_ptr<State> state);
 

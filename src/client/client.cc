@@ -3,23 +3,22 @@
 #include <algorithm>
 
 #include "client/call_dispatcher.h"
+#include "common/keys.h"
 #include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {
 namespace {
 
-constexpr size_t kLargeValueBytes = 8 << 10;
-
 // A large value goes straight to its owner. Through a coordinator at the other site, it would cross the link
 // twice.
 std::string_view select_routing_key(const v1::CommitRequest& request) {
   if (request.mutations().empty())
-    return request.conditions().empty() ? std::string_view() : request.conditions(0).key();
+    return request.conditions().empty() ? std::string_view() : get_condition_key(request.conditions(0));
   const auto get_value_bytes = [](const v1::Mutation& mutation) {
     return mutation.put().data().size() + mutation.put().text().size();
   };
   const v1::Mutation& largest = *std::ranges::max_element(request.mutations(), {}, get_value_bytes);
-  return (get_value_bytes(largest) >= kLargeValueBytes ? largest : request.mutations(0)).key();
+  return (get_value_bytes(largest) >= kMinOwnerRoutedBytes ? largest : request.mutations(0)).key();
 }
 
 // A record call that is answered from a few volumes.

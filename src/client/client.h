@@ -19,6 +19,9 @@
 
 namespace twinstore {
 
+// A commit with a value of this size goes to that value's owner.
+inline constexpr size_t kMinOwnerRoutedBytes = 8 << 10;
+
 struct ClientOptions {
   // Sends each request to the owner of its first key, which saves a forwarding hop. A process that makes
   // only a few calls can turn it off to avoid fetching the routes.
