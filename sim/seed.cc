@@ -8,6 +8,7 @@
 #include "sim/exactly_once_workload.h"
 #include "sim/fault_injector.h"
 #include "sim/scenario.h"
+#include "sim/transaction_workload.h"
 #include "sim/workload.h"
 
 namespace twinstore::sim {
@@ -73,6 +74,15 @@ ExactlyOnceOptions draw_exactly_once_options(Random& random, bool is_only_worklo
                              .restores_all_keys = is_only_workload};
   if (random.draw_chance(0.8)) options.restore_interval = random.choose<Duration>({700ms, 2s});
   return options;
+}
+
+TransactionWorkloadOptions draw_transaction_options(Random& random) {
+  return {.client_count = random.choose({2, 4, 6}),
+          .tag_count = random.choose({1, 1, 3}),
+          .key_count = random.choose({1, 2, 4}),
+          .max_think_time = random.choose<Duration>({20ms, 100ms, 300ms}),
+          .blind_write_probability = random.choose({0.1, 0.5}),
+          .report_probability = random.choose({0.0, 0.1})};
 }
 
 FaultOptions draw_fault_options(Random& random) {
@@ -148,6 +158,9 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   }
   // As on busy nodes.
   if (seed % 4 == 3) options.commit_limits.max_partner_bytes = 0;
+  const bool has_transactions = seed >= kFirstTransactionSeed && !has_only_exactly_once;
+  // Hot keys are then read from copies too.
+  if (has_transactions && random.draw_chance(0.8)) options.commit_limits.recent_write_period = 0s;
   Scenario scenario(options);
   Cluster& cluster = scenario.get_cluster();
   World& world = scenario.get_world();
@@ -160,6 +173,8 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   std::optional<Workload> workload;
   if (!has_only_exactly_once)
     workload.emplace(cluster, scenario.get_history(), draw_workload_options(random, has_exactly_once));
+  std::optional<TransactionWorkload> transactions;
+  if (has_transactions) transactions.emplace(scenario, draw_transaction_options(random));
   FaultInjector injector(cluster, draw_fault_options(random));
   std::optional<ControllerOperator> controller_operator;
   if (options.spare_witness_count > 0) controller_operator.emplace(scenario);
@@ -170,6 +185,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   // Recovery starts under load.
   world.run_for(1s);
   if (workload) workload->stop();
+  if (transactions) transactions->stop();
   if (exactly_once) exactly_once->stop();
   if (injector.may_have_lost_data() &&
       !world.run_until([&] { return cluster.is_fully_redundant(); }, kFailoverTimeout)) {

@@ -11,6 +11,8 @@ namespace twinstore::sim {
 inline constexpr uint64_t kFirstExactlyOnceSeed = 1'000'000;
 // From this seed, a third have three witnesses, and another third run the ControllerOperator.
 inline constexpr uint64_t kFirstWitnessSeed = 4'000'000;
+// From this seed, the odd ones also run the TransactionWorkload.
+inline constexpr uint64_t kFirstTransactionSeed = 8'000'000;
 
 struct SeedResult {
   std::optional<std::string> violation;

@@ -69,6 +69,11 @@ std::string AnomalyLog::describe_operation(OperationIndex index, std::span<const
     if (std::ranges::find(keys, access.key) == keys.end()) continue;
     text += "; " + describe_access(access, absl::Utf8SafeCEscape(history_.get_keys()[access.key]));
   }
+  for (const KeyRange& range : operation.range_conditions) {
+    if (std::ranges::any_of(keys, [&](KeyIndex key) { return range.contains(history_.get_keys()[key]); }))
+      text += fmt::format("; require no other key in [{}, {})", absl::CEscape(range.start),
+                          absl::CEscape(range.end));
+  }
   return text;
 }
 

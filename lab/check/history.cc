@@ -62,6 +62,10 @@ OperationIndex History::begin_commit(const v1::CommitRequest& request, Time now,
     operation.transaction_id.append(" under ").append(request.outcome_key());
   operation.accesses.reserve(request.conditions_size() + request.mutations_size());
   for (const auto& condition : request.conditions()) {
+    if (!condition.prefix().empty()) {
+      operation.range_conditions.push_back(KeyRange::from_bounds(condition));
+      continue;
+    }
     operation.accesses.push_back({.key = intern_key(condition.key()),
                                   .kind = Access::Kind::kCondition,
                                   .version = condition.version()});

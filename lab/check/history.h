@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "common/key_range.h"
 #include "common/result.h"
 #include "common/runtime.h"
 #include "twinstore/v1/record.pb.h"
@@ -70,6 +71,8 @@ struct Operation {
   // With the outcome key, if the request has one.
   std::string transaction_id;
   std::vector<Access> accesses;
+  // Of a commit: each key in them without a kCondition was required to be absent.
+  std::vector<KeyRange> range_conditions = {};
 
   bool operator==(const Operation&) const = default;
 };

@@ -30,6 +30,11 @@ void encode_operation(const Operation& operation, lab::HistoryOperation& message
     encoded.set_value_kind(static_cast<uint32_t>(access.value.kind));
     encoded.set_value_content(access.value.content);
   }
+  for (const KeyRange& range : operation.range_conditions) {
+    auto& encoded = *message.add_range_conditions();
+    encoded.set_start_key(range.start);
+    encoded.set_end_key(range.end);
+  }
 }
 
 template <typename Enum>
@@ -61,6 +66,8 @@ std::optional<Operation> decode_operation(const lab::HistoryOperation& message, 
     }
     operation.accesses.push_back(access);
   }
+  for (const auto& range : message.range_conditions())
+    operation.range_conditions.push_back({range.start_key(), range.end_key()});
   return operation;
 }
 

@@ -46,6 +46,7 @@ bool Observation::is_explained_by(const RecordWrite& write) const {
 TransactionTable::TransactionTable(const History& history, AnomalyLog& anomalies, CheckReport& report)
     : history_(history), facts_(history.get_operations().size()) {
   merge_calls(anomalies);
+  expand_range_conditions();
   index_accesses();
   report.inferred_count = infer_outcomes();
   for (OperationIndex index = 0; index < facts_.size(); ++index) {
@@ -95,12 +96,39 @@ void TransactionTable::merge_calls(AnomalyLog& anomalies) {
   }
 }
 
+void TransactionTable::expand_range_conditions() {
+  const auto get_key = [this](KeyIndex key) -> const std::string& { return history_.get_keys()[key]; };
+  std::vector<KeyIndex> sorted_keys;
+  for (OperationIndex index = 0; index < facts_.size(); ++index) {
+    const Operation& operation = history_.get_operations()[index];
+    const State state = facts_[index].state;
+    if (operation.range_conditions.empty() || (state != State::kCommitted && state != State::kOpen)) continue;
+    if (sorted_keys.empty()) {
+      sorted_keys.resize(history_.get_keys().size());
+      std::iota(sorted_keys.begin(), sorted_keys.end(), 0);
+      std::ranges::sort(sorted_keys, {}, get_key);
+    }
+    absl::flat_hash_set<KeyIndex> condition_keys;
+    for (const Access& access : operation.accesses) {
+      if (access.kind == Access::Kind::kCondition) condition_keys.insert(access.key);
+    }
+    for (const KeyRange& range : operation.range_conditions) {
+      for (auto key = std::ranges::lower_bound(sorted_keys, range.start, {}, get_key);
+           key != sorted_keys.end() && get_key(*key) < range.end; ++key) {
+        if (condition_keys.insert(*key).second)
+          implied_conditions_.emplace_back(index, Access{.key = *key, .kind = Access::Kind::kCondition});
+      }
+    }
+  }
+}
+
 void TransactionTable::index_accesses() {
   const auto& operations = history_.get_operations();
   key_offsets_.assign(history_.get_keys().size() + 1, 0);
   for (const Operation& operation : operations) {
     for (const Access& access : operation.accesses) ++key_offsets_[access.key + 1];
   }
+  for (const auto& [index, access] : implied_conditions_) ++key_offsets_[access.key + 1];
   std::partial_sum(key_offsets_.begin(), key_offsets_.end(), key_offsets_.begin());
   accesses_.resize(key_offsets_.back());
   std::vector<size_t> positions = key_offsets_;
@@ -108,6 +136,8 @@ void TransactionTable::index_accesses() {
     for (const Access& access : operations[index].accesses)
       accesses_[positions[access.key]++] = {index, &access};
   }
+  for (const auto& [index, access] : implied_conditions_)
+    accesses_[positions[access.key]++] = {index, &access};
 }
 
 void TransactionTable::collect_record_history(KeyIndex key, RecordHistory& record) const {

@@ -75,12 +75,15 @@ class TransactionTable {
   };
 
   void merge_calls(AnomalyLog& anomalies);
+  void expand_range_conditions();
   void index_accesses();
   size_t infer_outcomes();
 
   const History& history_;
   // By operation index. A Scan page's `version` is its highest record version.
   std::vector<TransactionFacts> facts_;
+  // A condition on version 0 for each key of the history that a range condition requires to be absent.
+  std::vector<std::pair<OperationIndex, Access>> implied_conditions_;
   // The accesses to key k are accesses_[key_offsets_[k] .. key_offsets_[k + 1]).
   std::vector<size_t> key_offsets_;
   std::vector<AccessReference> accesses_;

@@ -57,6 +57,24 @@ TEST_F(CheckerTest, FindsLostUpdateAndDoubleInsert) {
   EXPECT_EQ(list_anomalies(), "not_serializable not_serializable");
 }
 
+TEST_F(CheckerTest, FindsPhantomUnlessItHasACondition) {
+  const auto add_renewal = [&](int start, std::vector<Access> accesses) {
+    history.append_operation({.kind = Operation::Kind::kCommit,
+                              .outcome = Outcome::kSucceeded,
+                              .start = start * 1ms,
+                              .end = (start + 3) * 1ms,
+                              .version = static_cast<Timestamp>(start),
+                              .accesses = std::move(accesses),
+                              .range_conditions = {KeyRange::from_prefix("hold/")}});
+  };
+  add_commit(0, 1, 1, {make_put("hold/1", 1), make_put("holder", 1)});
+  add_renewal(10, {make_condition("hold/1", 1), make_put("license", 1)});
+  add_commit(20, 23, 21, {make_condition("license", 10), make_put("hold/2", 1)});
+  EXPECT_EQ(list_anomalies(), "");
+  add_renewal(20, {make_condition("hold/1", 1), make_put("license", 2)});
+  EXPECT_EQ(list_anomalies(), "not_serializable");
+}
+
 TEST_F(CheckerTest, FindsWriteSkew) {
   add_commit(0, 5, 10, {make_condition("a", 0), make_put("b", 1)});
   add_commit(0, 5, 20, {make_condition("b", 0), make_put("a", 2)});

@@ -158,6 +158,73 @@ TEST(LockTable, GrantsEveryRandomRequestAndNeverTwoWriters) {
   }
 }
 
+TEST(LockTable, RangeLockKeepsNoQueueOfAFinishedRequest) {
+  LockTable table;
+  TestRequest range(1, {});
+  range.add_range_lock({"b", "d"});
+  TestRequest insert(2, {{"c", LockMode::kOverwrite}});
+  EXPECT_TRUE(table.acquire(range));
+  EXPECT_FALSE(table.acquire(insert));
+  table.release(insert);
+  EXPECT_FALSE(table.is_in_use("c"));
+}
+
+TEST(LockTable, OverwriteFollowsAnOrderedRangeHolderAndAnOwnWriteInARangeFollowsNobody) {
+  LockTable table;
+  TestRequest range(2, {});
+  range.add_range_lock({"b", "d"});
+  TestRequest insert(1, {{"c", LockMode::kOverwrite}});
+  TestRequest checked_insert(3, {{"b", LockMode::kOverwrite}});
+  checked_insert.add_range_lock({"b", "c"});
+  EXPECT_TRUE(table.acquire(range));
+  EXPECT_FALSE(table.acquire(insert));
+  EXPECT_FALSE(table.acquire(checked_insert));
+  EXPECT_TRUE(range.is_wounded && range.is_contended);
+  table.mark_ordered(range);
+  EXPECT_TRUE(insert.is_granted && LockTable::has_predecessor(insert));
+  EXPECT_FALSE(checked_insert.is_granted);
+  table.release(range);
+  EXPECT_FALSE(LockTable::has_predecessor(insert));
+  EXPECT_TRUE(checked_insert.is_granted);
+}
+
+// The second table gets a shared lock on each key of a range.
+TEST(LockTable, RangeLockActsAsSharedLocksOnAllItsKeys) {
+  const std::array keys{"a", "b", "c", "d", "e", "f"};
+  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed): the test must be repeatable.
+  std::array<LockTable, 2> tables;
+  std::list<std::array<TestRequest, 2>> requests;
+  for (Timestamp step = 0; step < 50'000; ++step) {
+    if (const size_t index = random() % 6; index < requests.size()) {
+      const auto entry = std::next(requests.begin(), static_cast<int>(index));
+      for (const size_t side : {0, 1}) tables[side].release((*entry)[side]);
+      requests.erase(entry);
+    } else {
+      const Timestamp age = (random() % 100 << 32) + step;
+      auto& [actual, expected] =
+          requests.emplace_back(std::array{TestRequest(age, {}), TestRequest(age, {})});
+      for (size_t count = random() % 3; count > 0; --count) {
+        const char* key = keys[random() % keys.size()];
+        const auto mode = static_cast<LockMode>(random() % 4);
+        for (TestRequest* request : {&actual, &expected}) request->add_lock(key, mode);
+      }
+      for (size_t count = random() % 3; count > 0; --count) {
+        const KeyRange range{keys[random() % keys.size()], keys[random() % keys.size()]};
+        actual.add_range_lock(range);
+        for (const char* key : keys) {
+          if (range.contains(key)) expected.add_lock(key, LockMode::kShared);
+        }
+      }
+      actual.is_granted = tables[0].acquire(actual);
+      expected.is_granted = tables[1].acquire(expected);
+    }
+    for (const auto& [actual, expected] : requests) {
+      ASSERT_EQ(actual.is_granted, expected.is_granted) << step;
+      ASSERT_EQ(actual.is_wounded, expected.is_wounded) << step;
+    }
+  }
+}
+
 // The table consults the ordering predicate whenever it compares two adds, so its calls count the work.
 TEST(LockTable, WithdrawingAQueueTakesLinearWork) {
   constexpr size_t kRequestCount = 400;
