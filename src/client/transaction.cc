@@ -29,12 +29,12 @@ using Proposer = std::function<void(Proposal, bool is_first_run, CallOptions, Co
 
 class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
  public:
-  TransactionRun(Client& client, Proposer propose, TransactionName name, CallOptions options,
+  TransactionRun(Client& client, Proposer propose, TransactionName name, const CallOptions& options,
                  Completion<v1::CommitResponse> done)
       : client_(client),
         propose_(std::move(propose)),
         name_(std::move(name)),
-        options_(std::move(options)),
+        options_(options),
         deadline_(compute_deadline(client.get_runtime().now(), options_.timeout)),
         done_(std::move(done)),
         is_id_generated_(name_.id.empty()) {
@@ -190,15 +190,14 @@ void run_transaction(Client& client, TransactionFunction function, TransactionNa
                                                            const CallOptions& remaining,
                                                            Completion<Proposal> finish) {
     // Only the first run reads copies, so their lag delays a transaction once at most.
-    const auto context = std::make_shared<TransactionContext>(
-        client, remaining.priority, client.get_runtime().now() + remaining.timeout, is_first_run);
+    const auto context = std::make_shared<TransactionContext>(client, remaining, is_first_run);
     function(*context,
              [context, proposal = std::move(proposal), finish = std::move(finish)](const Result<>& status) {
                finish(complete_proposal(proposal, *context, status));
              });
   };
   client.get_runtime().post(
-      [run = std::make_shared<TransactionRun>(client, std::move(propose), std::move(name), std::move(options),
+      [run = std::make_shared<TransactionRun>(client, std::move(propose), std::move(name), options,
                                               std::move(done))] { run->run_function(); });
 }
 
@@ -228,8 +227,7 @@ void run_transaction(Client& client, Transaction transaction, CallOptions option
                  finish(std::move(proposal));
                });
   };
-  std::make_shared<TransactionRun>(client, std::move(propose), std::move(name), std::move(options),
-                                   std::move(done))
+  std::make_shared<TransactionRun>(client, std::move(propose), std::move(name), options, std::move(done))
       ->run_function();
 }
 

@@ -29,10 +29,10 @@ Result<int64_t> compute_sum(const std::string& key, const v1::Value& value, int6
 // The node that has handled a commit sends the next reads of its keys to their owners, so transactions that
 // start with the same tag use the same node.
 CallOptions TransactionContext::make_call_options(std::string_view key) {
-  if (!node_affinity_) node_affinity_ = static_cast<uint32_t>(compute_placement_hash(key) >> 32);
-  return {.priority = priority_,
-          .timeout = deadline_ - client_.get_runtime().now(),
-          .node_affinity = node_affinity_};
+  if (!options_.node_affinity)
+    options_.node_affinity = static_cast<uint32_t>(compute_placement_hash(key) >> 32);
+  options_.timeout = deadline_ - client_.get_runtime().now();
+  return options_;
 }
 
 bool TransactionContext::is_known(const std::string& key) const {

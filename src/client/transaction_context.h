@@ -21,8 +21,11 @@ class TransactionContext : public std::enable_shared_from_this<TransactionContex
   using Records = std::vector<v1::Record>;
 
   // For run_transaction().
-  TransactionContext(Client& client, std::optional<WorkClass> priority, Time deadline, bool uses_nearest_copy)
-      : client_(client), priority_(priority), deadline_(deadline), uses_nearest_copy_(uses_nearest_copy) {}
+  TransactionContext(Client& client, const CallOptions& options, bool uses_nearest_copy)
+      : client_(client),
+        options_(options),
+        deadline_(compute_deadline(client.get_runtime().now(), options.timeout)),
+        uses_nearest_copy_(uses_nearest_copy) {}
 
   // The records are in the order of `keys`.
   void get(std::vector<std::string> keys, Completion<Records> done);
@@ -44,7 +47,7 @@ class TransactionContext : public std::enable_shared_from_this<TransactionContex
     return !may_be_stale_ && ranges_.empty() && reads_.size() <= 1;
   }
   // Of the node that has served the reads.
-  [[nodiscard]] std::optional<uint32_t> get_node_affinity() const { return node_affinity_; }
+  [[nodiscard]] std::optional<uint32_t> get_node_affinity() const { return options_.node_affinity; }
 
  private:
   CallOptions make_call_options(std::string_view key);
@@ -61,10 +64,9 @@ class TransactionContext : public std::enable_shared_from_this<TransactionContex
   void finish_call(Result<Records> records, Completion<Records> done);
 
   Client& client_;
-  const std::optional<WorkClass> priority_;
+  CallOptions options_;
   const Time deadline_;
   const bool uses_nearest_copy_;
-  std::optional<uint32_t> node_affinity_;
   // A key in `ranges_` is absent unless it is in `reads_`.
   std::map<std::string, v1::Record> reads_;
   std::vector<v1::Condition> ranges_;
