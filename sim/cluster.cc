@@ -83,13 +83,16 @@ class Cluster::Host : public DiskOpener, public PeerHandler {
           ControllerOptions{.id = id,
                             .initial_map = std::move(initial_map),
                             .file_settings = file_settings,
-                            .timestamp_sample_interval = cluster_.options_.timestamp_sample_interval},
+                            .timestamp_sample_interval = cluster_.options_.timestamp_sample_interval,
+                            .features = make_feature_support()},
           machine_, transport_, cluster_.metadata_->get_store(id), machine_);
       return cluster_.network_.set_handler(id, controller.get());
     }
     const NodeSpec& spec = topology.nodes.at(id - 1);
-    NodeOptions options{
-        .id = id, .file_settings = file_settings, .commit_limits = cluster_.options_.commit_limits};
+    NodeOptions options{.id = id,
+                        .file_settings = file_settings,
+                        .commit_limits = cluster_.options_.commit_limits,
+                        .features = make_feature_support()};
     for (const DiskSpec& disk : spec.disks) options.disks.push_back(disk.id);
     for (const ControllerSpec& peer : topology.controllers) options.controllers.push_back(peer.id);
     node = std::make_unique<Node>(std::move(options), machine_, transport_,
@@ -121,8 +124,19 @@ class Cluster::Host : public DiskOpener, public PeerHandler {
 
   std::unique_ptr<Node> node;
   std::unique_ptr<Controller> controller;
+  Release release;
 
  private:
+  FeatureSupport make_feature_support() {
+    release.running_level = release.installed_level;
+    release.exit_reason.clear();
+    return {release.running_level, [this](const std::string& reason) {
+              release.exit_reason = reason;
+              // The caller still uses the process.
+              cluster_.world_.schedule_on(machine_, 0ns, [this] { cluster_.crash(machine_.get_id()); });
+            }};
+  }
+
   Cluster& cluster_;
   Machine& machine_;
   Transport& transport_;
@@ -171,6 +185,8 @@ Cluster::~Cluster() {
 
 Machine& Cluster::get_machine(PeerId peer) { return machines_.at(peer); }
 
+Release& Cluster::get_release(PeerId peer) { return hosts_.at(peer)->release; }
+
 Node& Cluster::get_node(NodeId node) { return *hosts_.at(node)->node; }
 
 void Cluster::advance_timestamps(NodeId node, Duration offset) {
@@ -201,6 +217,7 @@ ClientConfig Cluster::make_client_config(SiteId site, const std::vector<NodeId>&
   ClientConfig config{.token = std::string(kAdminToken),
                       .home_site = nodes.empty() ? topology_.site_names[site] : "",
                       .office = fmt::format("office-{}", offices_.size() + 1)};
+  if (options_.has_actors) config.actor = "clerk-" + config.office;
   for (const NodeSpec& node : topology_.nodes) {
     if (!nodes.empty() && std::ranges::count(nodes, node.id) == 0) continue;
     config.sites[topology_.site_names[node.site]].push_back(make_origin(node));

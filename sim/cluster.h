@@ -41,6 +41,8 @@ struct ClusterOptions {
   std::map<PeerId, FileSettings> file_settings;
   // The first map has no settings, like that of an earlier release.
   bool is_map_without_settings = false;
+  // Each client sends an actor of its own.
+  bool has_actors = false;
   CommitLimits commit_limits;
   // Short, so that scrubs overlap faults.
   Duration scrub_interval = 5s;
@@ -52,6 +54,15 @@ struct ClusterOptions {
   // Of the nodes. Absent: computation takes no time.
   std::optional<CpuCosts> cpu;
   TraceLevel trace_level = TraceLevel::kOff;
+};
+
+// The program of one machine, by the highest feature level that it supports.
+struct Release {
+  // For the next start.
+  uint32_t installed_level = 1;
+  uint32_t running_level = 1;
+  // Set if the last process has stopped itself.
+  std::string exit_reason;
 };
 
 // Production nodes, controllers and clients on simulated machines, with the invariants checked throughout.
@@ -73,6 +84,7 @@ class Cluster {
   [[nodiscard]] const Topology& get_topology() const { return topology_; }
 
   Machine& get_machine(PeerId peer);
+  Release& get_release(PeerId peer);
   Disk& get_disk(DiskId disk) { return disks_.at(disk - 1); }
   std::deque<Disk>& get_disks() { return disks_; }
   // The process must be up.

@@ -5,6 +5,7 @@ import { renderEvents, renderIncidents } from "./events.js";
 import { createBadge, formatTime } from "./format.js";
 import { renderNodes, renderOtherNodes, renderSites } from "./hardware.js";
 import { LoadWindow, renderRequests } from "./load.js";
+import { renderKeys, renderKeyspaces, renderOffices, renderSlowRequests } from "./profile.js";
 import { renderCopies, renderFindings, renderReadiness, renderRebuild, renderService } from "./summary.js";
 
 /** @import { Message } from "./format.js" */
@@ -99,6 +100,10 @@ function renderPanels({ status, load, history, selectedDiskName }) {
     sites: renderSites(status, load, selectedDiskName),
     requests: renderRequests(status, load),
     copies: renderCopies(status),
+    offices: renderOffices(load.latest.load),
+    keys: renderKeys(load.latest.load),
+    keyspaces: renderKeyspaces(status.keyspaces),
+    "slow-requests": renderSlowRequests(load.latest.load),
     nodes: renderNodes(status.nodes),
     events: renderEvents(history),
   };

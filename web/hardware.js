@@ -75,7 +75,7 @@ function renderLink(status, load) {
   const isWinnerServing = ["up", "impaired"].includes(winnerState) && status.counters.servedVolumeCount > 0;
   const controllerRows = status.controllers.map((/** @type {Message} */ controller) => {
     const controllerState = getStateName(controller.state);
-    return [controller.name, createBadge(controller.state, controller.isActive ? "active" : controllerState.replace("impaired", "no vote")), controller.version];
+    return [controller.name, createBadge(controller.state, controller.isActive ? "active" : controllerState.replace("impaired", "no vote")), createElement("span", { class: "version", title: controller.version }, controller.version)];
   });
   return createElement(
     "section",

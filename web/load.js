@@ -142,10 +142,13 @@ export function renderRequests(status, load) {
   const columns = PRIORITIES.map((_, index) => Object.entries(describePriority(load, index)));
   const rows = columns[0].map(([label], row) => [label, ...columns.map((column) => column[row][1])]);
   const nodeCount = load.latest.nodes.length;
+  const conflictRate = load.computeRate((node) => node.conflictCount ?? 0) ?? 0;
   if (load.error) return [createHeading("Requests"), createElement("p", { class: "note" }, `The figures could not be read: ${load.error.message}`)];
   return [
     createHeading("Requests"),
     createTable(["", ...PRIORITIES], rows),
+    conflictRate > 0 &&
+      createElement("p", { class: "note", "data-key": "conflicts" }, `${formatNumber(conflictRate)} commits/s fail their condition, and count as succeeded.`),
     nodeCount < status.nodes.length && createElement("p", { class: "note" }, `Only ${nodeCount} of ${status.nodes.length} nodes sent figures.`),
   ];
 }

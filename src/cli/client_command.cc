@@ -24,6 +24,7 @@ Result<std::unique_ptr<BlockingClient>> ClientArguments::create_client(ClientOpt
     }
     config->home_site = home_site;
   }
+  if (!actor.empty()) config->actor = actor;
   options.verify_unconfirmed_replies = true;
   discovered_nodes->add_urls(*config);
   options.observe_routes = std::bind_front(&DiscoveredNodes::update_routes, discovered_nodes);
@@ -45,6 +46,8 @@ std::shared_ptr<ClientArguments> add_client_options(CLI::App& command, ClientArg
       ->envname("TWINSTORE_CONFIG")
       ->required();
   command.add_option("--home-site", arguments->home_site, "The site to try first");
+  command.add_option("--actor", arguments->actor, "Who uses the token; changes and the read log record it")
+      ->envname("TWINSTORE_ACTOR");
   command.add_option("--priority", arguments->priority, "Request priority; if unset, the token's highest")
       ->check(CLI::IsMember({"counter", "batch", "report"}))
       ->each([arguments](const std::string&) { arguments->is_priority_final = true; })

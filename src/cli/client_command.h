@@ -20,6 +20,7 @@ inline constexpr int kExitOutcomeUnknown = 3;
 struct ClientArguments {
   std::string config_path;
   std::string home_site;
+  std::string actor;
   // The first create_client() lowers a command's default that is above the token's highest priority.
   mutable std::string priority;
   double timeout_seconds = 10;
@@ -33,8 +34,8 @@ struct ClientArguments {
                                                                           .route_to_owners = false}) const;
 };
 
-// Adds --config, --home-site, --priority, --timeout and --json to `command`. The result is filled in when
-// the command line is parsed.
+// Adds --config, --home-site, --actor, --priority, --timeout and --json to `command`. The result is filled in
+// when the command line is parsed.
 std::shared_ptr<ClientArguments> add_client_options(CLI::App& command, ClientArguments defaults = {});
 
 // Adds PREFIX, --start and --end, which fill in `request`.

@@ -70,8 +70,11 @@ void print_change(const v1::Change& change, bool is_json) {
                           : value.has_text()  ? quote_text(value.text())
                                               : "absent";
   if (change.has_delta()) operation += fmt::format(" ({:+})", change.delta());
-  fmt::print("{}\t{}\t{}\n", format_moment(change.commit_version()),
-             change.transaction_id().empty() ? "(earlier)" : quote_text(change.transaction_id()), operation);
+  std::string author = change.token_name().empty() ? "" : '\t' + change.token_name();
+  if (!change.actor().empty()) author += '\t' + quote_text(change.actor());
+  fmt::print("{}\t{}\t{}{}\n", format_moment(change.commit_version()),
+             change.transaction_id().empty() ? "(earlier)" : quote_text(change.transaction_id()), operation,
+             author);
 }
 
 // Starts with the record's state at the beginning of the timeline, as a change without a transaction id.

@@ -12,6 +12,7 @@
 #include "net/process_host.h"
 #include "node/node.h"
 #include "node/node_memory.h"
+#include "node/read_log_search.h"
 #include "storage/directory_opener.h"
 
 namespace twinstore {
@@ -114,9 +115,10 @@ Result<int> run_node(const NodeArguments& arguments) {
   NodeOptions node_options = make_node_options(config->topology, *spec);
   node_options.get_certificate_expiry = [tls = *tls] { return tls->get_expiry_seconds(); };
   // Each append opens the file again, so a rotation needs no signal.
-  node_options.append_read_log = std::bind_front(
-      append_to_file,
-      config->directory / (node_options.has_own_read_log ? config->topology.read_log_path : "reads.log"));
+  const std::filesystem::path read_log_path =
+      config->directory / (node_options.has_own_read_log ? config->topology.read_log_path : "reads.log");
+  node_options.append_read_log = std::bind_front(append_to_file, read_log_path);
+  node_options.search_read_log = std::bind_front(search_read_log, read_log_path);
   if (node_options.has_own_read_log) {
     if (const Result<> result = node_options.append_read_log(""); !result)
       return make_error(ErrorCode::kInvalidArgument, "audit.read_log: {}", result.error().message);

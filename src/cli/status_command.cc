@@ -6,6 +6,7 @@
 
 #include "cli/client_command.h"
 #include "cli/command.h"
+#include "cli/load_command.h"
 #include "cluster/health_findings.h"
 #include "common/utc_time.h"
 #include "twinstore/v1/admin.pb.h"
@@ -44,6 +45,18 @@ void print_sites(const v1::GetStatusResponse& status) {
          site.has_used_bytes()
              ? fmt::format("{:.1f}/{:.1f}", site.used_bytes() / kGibibyte, site.capacity_bytes() / kGibibyte)
              : "?"});
+  }
+  print_table(rows);
+}
+
+void print_keyspaces(const v1::GetStatusResponse& status) {
+  Table rows = {{"KEYSPACE", "VOLUMES", "SIZE OF ONE COPY", "LARGEST VOLUME"}};
+  for (const v1::KeyspaceStatus& keyspace : status.keyspaces()) {
+    const auto format_bytes = [&](uint64_t bytes) {
+      return keyspace.has_size_bytes() ? format_size(static_cast<double>(bytes)) : "?";
+    };
+    rows.push_back({keyspace.name(), std::to_string(keyspace.volume_count()),
+                    format_bytes(keyspace.size_bytes()), format_bytes(keyspace.max_volume_bytes())});
   }
   print_table(rows);
 }
@@ -148,9 +161,13 @@ void print_status(const v1::GetStatusResponse& status, const Result<v1::GetStati
       {"Link:", get_short_name(v1::ComponentState_Name(status.link_state()))},
       {"Controllers:", format_controllers(status)},
       {"Version:", format_versions(status)},
+      {"Feature level:", std::to_string(status.feature_level())},
+      {"Load:", statistics ? summarize_load(statistics->load()) : "unknown"},
   });
   fmt::print("\n");
   print_sites(status);
+  fmt::print("\n");
+  print_keyspaces(status);
   fmt::print("\n");
   print_readiness(status, statistics.value_or(v1::GetStatisticsResponse()));
   if (!statistics) fmt::print("The load is unknown: {}\n", statistics.error().message);

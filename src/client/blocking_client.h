@@ -73,6 +73,11 @@ class BlockingClient {
   // By keyspace. Unlike get_routes(), it omits no keyspace that had a commit before the call.
   Result<std::map<std::string, uint32_t>> get_volume_counts(CallOptions options = {});
   Result<v1::GetStatisticsResponse> get_statistics(CallOptions options = {});
+  Result<v1::SearchReadLogResponse> search_read_log(const v1::SearchReadLogRequest& request,
+                                                    CallOptions options = {}) {
+    return wait_for_call<v1::SearchReadLogResponse>(
+        [&](Client& client, auto done) { client.search_read_log(request, options, std::move(done)); });
+  }
   Result<> put_outcomes(const v1::PutOutcomesRequest& request, CallOptions options = {});
   template <typename Response>
   Result<Response> call_admin(std::string_view method, const google::protobuf::Message& request,

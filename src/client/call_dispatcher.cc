@@ -5,6 +5,7 @@
 
 #include "client/busy_retry.h"
 #include "common/check.h"
+#include "common/request_trace.h"
 
 namespace twinstore {
 namespace {
@@ -227,6 +228,7 @@ void CallDispatcher::send_attempt(const CallPointer& call, Endpoint& endpoint) {
   request.headers.emplace_back("connect-protocol-version", "1");
   request.headers.emplace_back("connect-timeout-ms", std::to_string(timeout / 1ms));
   if (!config_.office.empty()) request.headers.emplace_back("twinstore-office", config_.office);
+  if (!config_.actor.empty()) request.headers.emplace_back(kActorHeader, encode_actor(config_.actor));
   if (call->priority) request.headers.emplace_back("twinstore-priority", get_priority_name(*call->priority));
   statistics_.attempt_count += call->is_background ? 0 : 1;
   call->attempts_in_flight.push_back(attempt);

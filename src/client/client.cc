@@ -96,6 +96,13 @@ void Client::get_statistics(CallOptions options, Completion<v1::GetStatisticsRes
       options, decode_response(std::move(done)));
 }
 
+void Client::search_read_log(const v1::SearchReadLogRequest& request, CallOptions options,
+                             Completion<v1::SearchReadLogResponse> done) {
+  dispatcher_->start_call(
+      {.target = fmt::format("{}SearchReadLog", kMonitorServicePath), .body = request.SerializeAsString()},
+      options, decode_response(std::move(done)));
+}
+
 void Client::put_outcomes(const v1::PutOutcomesRequest& request, CallOptions options,
                           Completion<v1::PutOutcomesResponse> done) {
   dispatcher_->start_call({.target = fmt::format("{}PutOutcomes", kRestoreServicePath),

@@ -91,6 +91,9 @@ class Client {
 
   void get_routes(CallOptions options, Completion<v1::GetRoutesResponse> done);
   void get_statistics(CallOptions options, Completion<v1::GetStatisticsResponse> done);
+  // A cursor belongs to one node, so the configuration must list only that.
+  void search_read_log(const v1::SearchReadLogRequest& request, CallOptions options,
+                       Completion<v1::SearchReadLogResponse> done);
   void put_outcomes(const v1::PutOutcomesRequest& request, CallOptions options,
                     Completion<v1::PutOutcomesResponse> done);
   // Calls an AdminService method, such as "GetStatus". One that is not read-only is never sent again after

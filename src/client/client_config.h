@@ -21,6 +21,8 @@ struct ClientConfig {
   std::string home_site;
   // Sent as Twinstore-Office, by which an overloaded node shares its capacity if the token names no office.
   std::string office;
+  // Sent as Twinstore-Actor: the person or program behind the token. Changes and the read log record it.
+  std::string actor;
 };
 
 // A relative `ca_file` or `crl_file` is resolved against the directory of `path`.

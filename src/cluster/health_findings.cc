@@ -346,6 +346,15 @@ void add_component_findings(v1::GetStatusResponse& status) {
                      "Finish the upgrade. `twinstore status` lists the processes of each version.",
                      {versions.begin(), versions.end()});
   }
+  const auto is_upgraded = [&](const auto& process) {
+    return process.max_feature_level() > status.feature_level();
+  };
+  if (!status.nodes().empty() && std::ranges::all_of(status.nodes(), is_upgraded) &&
+      std::ranges::all_of(status.controllers(), is_upgraded)) {
+    add_finding(status, "UPGRADE_NOT_FINALIZED", v1::HEALTH_OK,
+                fmt::format("Every process supports a higher feature level than {}", status.feature_level()),
+                "Run `twinstore upgrade finalize` once you will not roll back.");
+  }
 }
 
 void add_slow_node_finding(const ClusterMap& map, const StatusEvidence& evidence,

@@ -30,8 +30,13 @@ void set_peer_addresses(Transport& transport, const wire::MapUpdate& update) {
   }
 }
 
-MapFollower::MapFollower(Runtime& runtime, Transport& transport, StateFile& state_file, Listener listener)
-    : runtime_(runtime), transport_(transport), state_file_(state_file), listener_(std::move(listener)) {
+MapFollower::MapFollower(Runtime& runtime, Transport& transport, StateFile& state_file, Listener listener,
+                         FeatureSupport features)
+    : runtime_(runtime),
+      transport_(transport),
+      state_file_(state_file),
+      listener_(std::move(listener)),
+      features_(std::move(features)) {
   const std::string state = state_file_.load();
   if (state.empty()) return;
   std::istringstream stream(state);
@@ -45,6 +50,7 @@ MapFollower::MapFollower(Runtime& runtime, Transport& transport, StateFile& stat
   // In release 0.2.0, nothing follows the first line.
   if (wire::MapUpdate outline; outline.ParseFromString(state.substr(state.find('\n') + 1)))
     set_outline(std::move(outline));
+  if (!features_.require_support(outline_.settings(), "the state file")) return;
   // The topology file lacks the controllers that were added since it was written.
   for (const wire::NodeInfo& controller : outline_.settings().controllers())
     transport_.set_peer_address(controller.id(), controller.peer_address());
@@ -72,6 +78,8 @@ void MapFollower::set_outline(wire::MapUpdate outline) {
 }
 
 void MapFollower::offer_outline(wire::MapUpdate outline) {
+  // A forced recovery may have lost the revision that raised the level.
+  if (!features_.require_support(outline.settings(), "the data of a disk")) return;
   if (is_outline_unmerged_ && outline.revision() <= outline_.revision()) return;
   if (find_recovery_lacking_outline(map_, outline) == 0) return;
   is_outline_unmerged_ = true;
@@ -137,6 +145,7 @@ void MapFollower::apply_update(PeerId sender, const wire::MapUpdate& update, con
     observe_revision(sender, update.revision());
     return;
   }
+  if (!features_.require_support(update.settings(), "the cluster map")) return;
   if (const auto applied = map_.apply(update); !applied) {
     spdlog::error("refused an update from peer {}: {}", sender, applied.error().message);
     return;

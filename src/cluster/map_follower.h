@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/cluster_map.h"
+#include "cluster/feature_level.h"
 #include "common/runtime.h"
 #include "common/state_file.h"
 #include "common/transport.h"
@@ -20,7 +21,9 @@ class MapFollower {
   // Runs after each applied update. A complete update may skip revisions.
   using Listener = std::function<void(const wire::MapUpdate&)>;
 
-  MapFollower(Runtime& runtime, Transport& transport, StateFile& state_file, Listener listener);
+  // A map or an outline whose feature level `features` lacks stops the process, and is never applied.
+  MapFollower(Runtime& runtime, Transport& transport, StateFile& state_file, Listener listener,
+              FeatureSupport features = {});
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   // The highest revision that this process has applied, in this run or an earlier one.
@@ -63,6 +66,7 @@ class MapFollower {
   Transport& transport_;
   StateFile& state_file_;
   Listener listener_;
+  const FeatureSupport features_;
   ClusterMap map_;
 
   Revision persisted_revision_ = 0;

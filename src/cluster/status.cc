@@ -5,8 +5,10 @@
 #include "cluster/controller_votes.h"
 #include "cluster/counter_service.h"
 #include "cluster/disk_history.h"
+#include "cluster/feature_level.h"
 #include "cluster/generation.h"
 #include "cluster/health_findings.h"
+#include "cluster/keyspace_sizes.h"
 #include "cluster/outvoted_copy.h"
 #include "cluster/placement.h"
 #include "cluster/settings_status.h"
@@ -81,6 +83,7 @@ class StatusBuilder {
     status_.set_is_map_unconfirmed(evidence_.is_map_unconfirmed);
     const wire::ClusterSettings& settings = map_.get_settings();
     status_.set_cluster_id(settings.cluster_id());
+    status_.set_feature_level(get_feature_level(settings));
     if (settings.has_winner_site()) status_.set_winner_site(get_site_name(map_, settings.winner_site()));
     for (const auto& [id, log] : map_.get_commit_logs()) add_commit_log(log);
     for (const auto& [id, volume] : map_.get_volumes()) {
@@ -100,6 +103,7 @@ class StatusBuilder {
     add_failover_readiness(map_, evidence_, up_disks_, status_);
     add_counter_service(map_, evidence_, status_);
     add_settings(map_, evidence_, status_);
+    add_keyspace_sizes(map_, evidence_, status_);
     add_health_findings(map_, evidence_, status_);
     return std::move(status_);
   }
@@ -368,6 +372,7 @@ class StatusBuilder {
       return;
     }
     status.set_version(report->second->version());
+    status.set_max_feature_level(report->second->max_feature_level());
     status.set_map_revision(report->second->map_revision());
     status.set_unreachable_node_count(report->second->unreachable_nodes_size());
     const bool is_cut_off =
@@ -439,6 +444,9 @@ class StatusBuilder {
       if (const auto live = evidence_.live_controllers.find(controller.id());
           live != evidence_.live_controllers.end()) {
         status.set_version(live->second);
+        if (const auto report = evidence_.controller_reports.find(controller.id());
+            report != evidence_.controller_reports.end())
+          status.set_max_feature_level(report->second.max_feature_level());
         status.set_state(evidence_.voting_controllers.contains(controller.id())
                              ? v1::COMPONENT_STATE_UP
                              : v1::COMPONENT_STATE_IMPAIRED);

@@ -33,6 +33,8 @@ struct HttpRequest {
   std::optional<Duration> max_queue_time = std::nullopt;
   // The same, whether or not the origin answered: a busy node defers its handshakes.
   std::optional<Duration> max_send_delay = std::nullopt;
+  // A server sets the IP address of the client. It is valid during accept_request().
+  std::string_view source_address;
 };
 
 struct HttpResponse {

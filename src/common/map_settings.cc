@@ -43,7 +43,12 @@ void store_settings(const Settings& settings, Revision revision, wire::ClusterSe
   const Duration former_duration = parse_settings(row.values()).timing.lease_duration;
   if (!row.values().empty() && settings.timing.lease_duration < former_duration)
     record_former_lease(former_duration, revision, row);
-  *row.mutable_values() = format_settings(settings);
+  SettingList values = format_settings(settings);
+  // The settings of a later release survive a change by this one.
+  for (const v1::Setting& setting : row.values()) {
+    if (find_setting_spec(setting.name()) == nullptr) *values.Add() = setting;
+  }
+  *row.mutable_values() = std::move(values);
   row.set_values_revision(revision);
 }
 

@@ -9,6 +9,8 @@
 
 namespace twinstore {
 
+struct RequestTrace;
+
 // What an admitted client request carries through the node.
 struct RequestContext {
   WorkClass priority = WorkClass::kCounter;
@@ -17,6 +19,8 @@ struct RequestContext {
   // The prefixes that the caller's token may write; null or empty if there is no such limit. It is valid
   // until the request is answered.
   const google::protobuf::RepeatedPtrField<std::string>* write_prefixes = nullptr;
+  // Valid as long. Null in a node other than the one that received the request.
+  RequestTrace* trace = nullptr;
 };
 
 }  // namespace twinstore

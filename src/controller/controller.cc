@@ -12,6 +12,7 @@
 #include "controller/loss_changes.h"
 #include "controller/outline_planner.h"
 #include "controller/token_changes.h"
+#include "controller/upgrade_changes.h"
 
 namespace twinstore {
 namespace {
@@ -67,8 +68,9 @@ Controller::Controller(ControllerOptions options, Runtime& runtime, Transport& t
       runtime_(runtime),
       transport_(transport),
       store_(store),
-      follower_(runtime, transport, state_file,
-                [this](const wire::MapUpdate& update) { handle_map_change(update); }),
+      follower_(
+          runtime, transport, state_file,
+          [this](const wire::MapUpdate& update) { handle_map_change(update); }, options_.features),
       writer_(runtime, store, follower_, options_.initial_map.settings().cluster_id()),
       reports_(timing_),
       detector_(options_.id, timing_),
@@ -130,6 +132,7 @@ void Controller::send_controller_report() {
   *message.mutable_controller_report() = peers_.make_report(get_map(), reports_, runtime_.now());
   message.mutable_controller_report()->set_is_active(is_active());
   message.mutable_controller_report()->set_is_voting(can_vote());
+  message.mutable_controller_report()->set_max_feature_level(options_.features.max_level);
   *message.mutable_controller_report()->mutable_file_settings() = settings_.get_reported_values();
   for (const wire::NodeInfo& controller : get_settings().controllers()) {
     if (controller.id() != options_.id) transport_.send(controller.id(), Lane::kControl, message);
@@ -281,6 +284,7 @@ void Controller::decide() {
     update.set_is_complete(true);
     update.mutable_settings()->set_creation_micros(runtime_.get_wall_micros());
     update.mutable_settings()->set_format5_sample_count(kDaySampleCount);
+    update.mutable_settings()->set_feature_level(options_.features.max_level);
     add_event(update, "CLUSTER_CREATED", fmt::format("Created a cluster of {} nodes", update.nodes_size()));
     return commit(std::move(update), [](Result<>) {});
   }
@@ -434,6 +438,7 @@ v1::GetStatusResponse Controller::get_status(const v1::GetStatusRequest& request
   }
   wire::ControllerReport& own_report = evidence.controller_reports[options_.id];
   own_report.set_map_revision(get_map().get_revision());
+  own_report.set_max_feature_level(options_.features.max_level);
   *own_report.mutable_file_settings() = settings_.get_reported_values();
   for (const auto& [id, node] : get_map().get_nodes()) {
     if (const NodeRecord* record = reports_.find_current_record(id, now))
@@ -581,6 +586,9 @@ void Controller::apply_admin_call(const ClusterView& view) {
 Result<AdminChange> Controller::plan_change(const ClusterView& view, const wire::AdminCall& call) const {
   const Time now = runtime_.now();
   if (call.method() == "SetSettings") return plan_settings_change(get_map(), reports_, call, now);
+  if (call.method() == "FinalizeUpgrade")
+    return plan_upgrade_finalization(get_map(), reports_, peers_, options_.id, options_.features.max_level,
+                                     call, now);
   if (is_controller_change(call)) return plan_controller_change(get_map(), get_controller_states(now), call);
   return plan_admin_change(get_map(), view, call);
 }

@@ -206,6 +206,7 @@ std::string merge_actions(const ClusterMap& map, const wire::MapUpdate& outline,
   const std::string revocations = merge_tokens(map, outline.settings(), recovery_revision, settings);
   merge_restores(map, outline.settings(), settings);
   merge_lost_settings(map, outline.settings(), recovery_revision, settings);
+  settings.set_feature_level(std::max(settings.feature_level(), outline.settings().feature_level()));
   // The action keeps its revision, which tells the nodes how much of their outlines the map has.
   for (const wire::Event& action : outline.events()) {
     if (std::ranges::count(map.get_events(), action.revision(), &wire::Event::revision) == 0)

@@ -4,6 +4,7 @@
 #include "common/stored_message.h"
 #include "replication/entry_body.h"
 #include "storage/value_spans.h"
+#include "transaction/author.h"
 #include "transaction/command_codec.h"
 #include "transaction/record_cell.h"
 #include "transaction/record_operation.h"
@@ -43,6 +44,7 @@ void ChangeReplyBuilder::DecodedEntry::add_changes(const wire::Commit& commit, c
     change.set_commit_version(commit.timestamp());
     if (is_outcome) continue;
     change.set_transaction_id(commit.transaction_id());
+    decode_author(commit.author(), change);
     if (mutations[index].is_add()) change.set_delta(mutations[index].delta);
     if (mutations[index].kind == RecordOperation::Kind::kAddReturningValue) change.set_returns_value(true);
   }

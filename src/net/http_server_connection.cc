@@ -44,6 +44,8 @@ bool expects_continue(const HttpParser<true>& parser) {
 
 void HttpServerConnection::start(const TlsContext& tls, TcpSocket socket) {
   position_ = server_.connections.insert(server_.connections.end(), shared_from_this());
+  boost::system::error_code error;
+  source_address_ = socket.remote_endpoint(error).address().to_string();
   stream_ = TlsStream::accept(server_.handshake_queue, tls, std::move(socket), *this);
   enter_phase(Phase::kHead, server_.options.progress_timeout);
 }
@@ -178,6 +180,7 @@ void HttpServerConnection::handle_head() {
   const uint64_t body_size = parser_->content_length().value_or(0);
   if (body_size > get_max_body_bytes())
     return refuse_request(make_too_large_response(get_max_body_bytes()), kMaxSkippedBodyBytes);
+  parser_->message.source_address = source_address_;
   auto decision = server_.handler.accept_request(parser_->message);
   if (!decision) {
     // A busy node also defers handshakes, so the client's next request needs this connection.

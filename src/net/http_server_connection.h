@@ -82,6 +82,7 @@ class HttpServerConnection final : public std::enable_shared_from_this<HttpServe
 
   HttpServerState& server_;
   const uint32_t source_hash_;
+  std::string source_address_;
   std::list<std::shared_ptr<HttpServerConnection>>::iterator position_;
   std::shared_ptr<TlsStream> stream_;
   // Null between requests.

@@ -58,6 +58,9 @@ void PeerConnection::send_hello(bool is_duplicate) {
   hello.set_lane(static_cast<uint32_t>(lane_));
   hello.set_process_id(process_id_);
   hello.set_is_duplicate(is_duplicate);
+  hello.set_min_feature_level(options_.features.min_level);
+  hello.set_max_feature_level(options_.features.max_level);
+  hello.set_release(get_version());
   send(hello, hello.ByteSizeLong());
   has_sent_hello_ = true;
 }
@@ -129,6 +132,18 @@ Result<> PeerConnection::handle_hello_frame(std::string_view payload) {
   if (hello.receiver() != options_.id || hello.lane() >= kLaneCount) {
     return make_error(ErrorCode::kFailedPrecondition, "the hello is for peer {} and lane {}; this is peer {}",
                       hello.receiver(), hello.lane(), options_.id);
+  }
+  if (hello.min_feature_level() > options_.features.max_level ||
+      hello.max_feature_level() < options_.features.min_level) {
+    // The dialler knows the peer's address, so it logs the cause.
+    if (!is_dialled_) {
+      send_hello();
+      return {};
+    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "its release {:?} supports feature levels {} to {}, and this one, {}, levels {} to {}",
+                      hello.release().substr(0, 64), hello.min_feature_level(), hello.max_feature_level(),
+                      get_version(), options_.features.min_level, options_.features.max_level);
   }
   if (hello.is_duplicate()) {
     return make_error(ErrorCode::kAlreadyExists,

@@ -13,6 +13,7 @@ namespace twinstore {
 // messages are acknowledged by their size, ahead of the next message or in place of that empty frame.
 class PeerConnection final : private TlsStream::Observer {
  public:
+  // Of the frames and the hello. A change of the messages takes a feature level instead.
   static constexpr uint32_t kProtocolVersion = 5;
   // handle_tick() is called this many times per PeerTransportOptions::stall_timeout.
   static constexpr int kTicksPerStallTimeout = 10;

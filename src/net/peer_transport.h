@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "common/transport.h"
+#include "common/version.h"
 #include "net/event_loop.h"
 #include "net/tls_context.h"
 
@@ -23,6 +24,7 @@ struct PeerTransportOptions {
   size_t max_queued_bytes = size_t{64} << 20;
   // Further connections that peers dial are closed.
   size_t max_connection_count = 12000;
+  FeatureRange features = get_supported_features();
   // Starts each dialled connection, ahead of TLS. Set by create_secondary().
   std::string preamble;
 };

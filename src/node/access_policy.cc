@@ -53,8 +53,9 @@ constexpr auto kAccessRules = std::to_array<AccessRule>({
 });
 
 // The administrative actions whose messages name only hardware, keyspaces, settings and backups.
-constexpr std::array<std::string_view, 9> kKeylessCodePrefixes = {
-    "BACKUP_", "DATA_LOSS_", "DISK", "DRAIN_", "KEYSPACE_", "MIRRORING_", "NODE_", "SETTINGS_", "SITE_"};
+constexpr auto kKeylessCodePrefixes =
+    std::to_array<std::string_view>({"BACKUP_", "DATA_LOSS_", "DISK", "DRAIN_", "KEYSPACE_", "MIRRORING_",
+                                     "NODE_", "SETTINGS_", "SITE_", "UPGRADE_"});
 
 AccessRule get_rule(std::string_view operation) {
   const auto* rule = std::ranges::find(kAccessRules, operation, &AccessRule::operation);

@@ -12,6 +12,7 @@
 #include "feed/change_position.h"
 #include "node/access_policy.h"
 #include "node/dashboard.h"
+#include "node/load_profile.h"
 #include "node/metrics.h"
 #include "node/request_validation.h"
 #include "node/token_scope.h"
@@ -127,14 +128,16 @@ std::vector<VolumeId> list_volumes(const ClusterMap& map, const RequestContext& 
 
 ApiService::ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder& admin_forwarder,
                        AdmissionController& admission, const MemoryBudget& memory,
-                       StatisticsSource& statistics, ReadLog::Appender append_read_log)
+                       StatisticsSource& statistics, RequestMonitor& monitor,
+                       ReadLog::Appender append_read_log, ReadLog::Searcher search_read_log)
     : runtime_(runtime),
       backend_(backend),
       admin_forwarder_(admin_forwarder),
       admission_(admission),
       memory_(memory),
       statistics_(statistics),
-      read_log_(runtime, std::move(append_read_log)) {
+      monitor_(monitor),
+      read_log_(runtime, std::move(append_read_log), std::move(search_read_log)) {
   const auto add_route = [this](const protobuf::MethodDescriptor* method, Handler handler,
                                 bool needs_admission) {
     routes_[fmt::format("/{}/{}", method->service()->full_name(), method->name())] = {method, handler,
@@ -153,8 +156,10 @@ ApiService::ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder&
   }
   const auto* restore = v1::PutOutcomesRequest::descriptor()->file()->FindServiceByName("RestoreService");
   add_route(restore->FindMethodByName("PutOutcomes"), &ApiService::handle_put_outcomes, true);
-  const auto* monitor = v1::GetStatisticsRequest::descriptor()->file()->FindServiceByName("MonitorService");
-  add_route(monitor->FindMethodByName("GetStatistics"), &ApiService::handle_get_statistics, false);
+  const auto* monitoring =
+      v1::GetStatisticsRequest::descriptor()->file()->FindServiceByName("MonitorService");
+  add_route(monitoring->FindMethodByName("GetStatistics"), &ApiService::handle_get_statistics, false);
+  add_route(monitoring->FindMethodByName("SearchReadLog"), &ApiService::handle_search_read_log, false);
   const auto* admin = v1::GetStatusRequest::descriptor()->file()->FindServiceByName("AdminService");
   for (int index = 0; index < admin->method_count(); ++index) {
     add_route(admin->method(index), &ApiService::handle_admin_call, false);
@@ -188,11 +193,16 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_request(
          fmt::format("Content-Type is {}; expected one of {}", quote_text(content_type), supported)},
         {{"accept-post", supported}}));
   }
-  Result<CallPointer> call = parse_call(head, route->second, *codec);
-  if (!call) return refuse_request(head, call.error());
+  const auto trace = monitor_.start_trace(head, route->second.method->name(), route->second.needs_admission);
+  Result<CallPointer> call = parse_call(head, route->second, *codec, trace);
+  if (!call) return refuse_request(head, trace, call.error());
+  (*call)->trace = trace;
 
   BodyHandler handle_body = [this, handler = route->second.handler, call = *call](std::string body,
                                                                                   HttpResponder respond) {
+    call->trace->body_time = runtime_.get_task_time();
+    call->trace->body_bytes = body.size();
+    respond = monitor_.observe_response(call->trace, std::move(respond));
     call->respond = backend_.is_slow() ? add_header(std::move(respond), kSlowNodeHeader) : std::move(respond);
     start_call(handler, call, std::move(body));
   };
@@ -228,14 +238,27 @@ Result<std::shared_ptr<const Credential>> ApiService::authenticate(const HttpHea
   return credential;
 }
 
-tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::refuse_request(const HttpRequest& head,
-                                                                                const Error& error) {
-  if (!error.depends_on_map) return tl::unexpected(make_error_response(error));
+Result<std::shared_ptr<const Credential>> ApiService::authorize(const HttpRequest& head,
+                                                                RequestTrace& trace) {
+  auto credential = authenticate(head.headers);
+  if (!credential) return credential;
+  // An invalid actor must not keep a denial out of the log.
+  const Result<> identified = RequestMonitor::identify_caller(head.headers, **credential, trace);
+  if (auto allowed = check_access(**credential, trace.method); !allowed)
+    return tl::unexpected(std::move(allowed.error()));
+  if (!identified) return tl::unexpected(identified.error());
+  return credential;
+}
+
+tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::refuse_request(
+    const HttpRequest& head, const RequestMonitor::Trace& trace, const Error& error) {
+  if (!error.depends_on_map) return tl::unexpected(monitor_.finish_trace(*trace, make_error_response(error)));
   const Duration timeout = parse_timeout(head.headers).value_or(kDefaultTimeout);
   const RequestContext context{.deadline =
                                    runtime_.now() + timeout - get_reply_margin(WorkClass::kCounter, timeout)};
-  BodyHandler send_refusal = [this, context, headers = head.headers](const std::string&,
-                                                                     const HttpResponder& respond) {
+  BodyHandler send_refusal = [this, context, trace, headers = head.headers](const std::string&,
+                                                                            HttpResponder respond) {
+    respond = monitor_.observe_response(trace, std::move(respond));
     backend_.confirm_map(context, lifetime_.bind([this, headers, respond](const Result<>& confirmed) {
       // If the token has become known, the client must resend the skipped body.
       const auto credential = authenticate(headers);
@@ -250,10 +273,9 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::refuse_request(
 tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_metrics_request(
     const HttpRequest& head) {
   if (head.method != "GET") return tl::unexpected(make_method_refusal(head, "GET"));
-  const auto credential = authenticate(head.headers);
-  if (!credential) return refuse_request(head, credential.error());
-  if (const Result<> allowed = check_access(**credential, kMetricsPath); !allowed)
-    return tl::unexpected(make_error_response(allowed.error()));
+  const auto trace = monitor_.start_trace(head, kMetricsPath, false);
+  if (const auto credential = authorize(head, *trace); !credential)
+    return refuse_request(head, trace, credential.error());
   return [this](const std::string&, HttpResponder respond) {
     wire::AdminCall call;
     call.set_method("GetStatus");
@@ -298,21 +320,20 @@ HttpResponse ApiService::serve_page(const HttpRequest& head, std::string_view pa
 
 // Every decision that is made from the headers, before the body is buffered.
 Result<ApiService::CallPointer> ApiService::parse_call(const HttpRequest& head, const Route& route,
-                                                       Codec codec) {
-  auto credential = authenticate(head.headers);
+                                                       Codec codec, const RequestMonitor::Trace& trace) {
+  auto credential = authorize(head, *trace);
   if (!credential) return tl::unexpected(std::move(credential.error()));
-  if (auto allowed = check_access(**credential, route.method->name()); !allowed)
-    return tl::unexpected(std::move(allowed.error()));
   if (auto valid = check_protocol_headers(head.headers); !valid)
     return tl::unexpected(std::move(valid.error()));
   const Result<WorkClass> priority = resolve_priority(head.headers, **credential);
   if (!priority) return tl::unexpected(priority.error());
+  trace->priority = *priority;
   const Result<Duration> timeout = parse_timeout(head.headers);
   if (!timeout) return tl::unexpected(timeout.error());
   const Time deadline = runtime_.now() + *timeout - get_reply_margin(*priority, *timeout);
   // A reader looks up the transactions of others, so its prefixes say nothing about their names.
   const RequestContext context{*priority, deadline,
-                               can_write(**credential) ? &(*credential)->prefixes() : nullptr};
+                               can_write(**credential) ? &(*credential)->prefixes() : nullptr, trace.get()};
   return admit_call(
       head, route,
       std::make_shared<RpcCall>(runtime_, memory_, *route.method, codec, context, std::move(*credential)));
@@ -323,15 +344,12 @@ Result<ApiService::CallPointer> ApiService::admit_call(const HttpRequest& head, 
   if (!route.needs_admission) return call;
   if (backend_.is_suspended()) return make_error(ErrorCode::kUnavailable, "this node is suspended");
   AdmissionRequest request{.priority = call->context.priority,
-                           .office = call->credential->office(),
+                           .office = get_office(head.headers, *call->credential),
                            .deadline = call->context.deadline};
   if (route.handler == &ApiService::handle_commit || route.handler == &ApiService::handle_put_outcomes)
     request.kind = RequestKind::kCommit;
   if (route.handler == &ApiService::handle_scan || route.handler == &ApiService::handle_read_changes)
     request.kind = RequestKind::kScan;
-  if (request.office.empty()) {
-    request.office = find_header(head.headers, "twinstore-office").value_or(call->credential->name());
-  }
   auto admitted = admission_.admit(request);
   // A client waits for a busy node, and an isolated one may stay busy.
   if (!admitted && request.priority != WorkClass::kCounter && !backend_.is_map_recent())
@@ -348,11 +366,15 @@ Completion<Response> ApiService::make_logged_completion(RpcCall& call) {
   return [this, call = call.shared_from_this()](Result<Response> result) {
     LoggedRead read = std::move(*call->logged_read);
     if (result) add_disclosed_keys(*result, read);
-    if (!result || read.is_blind_write()) return call->make_completion<Response>()(std::move(result));
+    if (!result || read.is_blind_write()) {
+      if (result || is_outcome_unknown(result.error())) read_log_.add_change(*call->trace, std::move(read));
+      return call->make_completion<Response>()(std::move(result));
+    }
+    call->trace->result_time = runtime_.get_task_time();
     if (const Result<> reserved = call->reserve_reply(result->ByteSizeLong()); !reserved)
       return call->send_error(reserved.error());
-    read_log_.add_entry(call->credential->name(), call->method.name(), std::move(read),
-                        call->context.deadline, [call, result = std::move(result)](Result<> logged) mutable {
+    read_log_.add_entry(*call->trace, std::move(read), call->context.deadline,
+                        [call, result = std::move(result)](Result<> logged) mutable {
                           if (logged) return call->make_completion<Response>()(std::move(result));
                           if (call->has_effects) logged.error().code = ErrorCode::kUnknown;
                           call->send_error(logged.error());
@@ -386,6 +408,7 @@ Result<> ApiService::handle_get(RpcCall& call, RpcCall::Message& message) {
   auto& request = static_cast<v1::GetRequest&>(message);
   if (auto valid = validate_request(request, backend_.get_map()); !valid) return valid;
   if (auto allowed = check_scope(*call.credential, request); !allowed) return allowed;
+  monitor_.record_keys(request, *call.trace);
   if (!request.keys().empty() && !backend_.owns_key(request.keys(0)))
     call.respond = add_header(std::move(call.respond), kNotOwnerHeader);
   mark_if_blocked(call, [&] { return list_volumes(backend_.get_map(), request); });
@@ -407,6 +430,7 @@ Result<> ApiService::handle_commit(RpcCall& call, RpcCall::Message& message) {
       return allowed;
   }
   if (auto allowed = check_scope(*call.credential, request); !allowed) return allowed;
+  monitor_.record_keys(request, *call.trace);
   call.has_effects = true;
   const auto list_commit_volumes = [this, &call, &request] {
     return list_volumes(backend_.get_map(), call.context, request);
@@ -415,7 +439,8 @@ Result<> ApiService::handle_commit(RpcCall& call, RpcCall::Message& message) {
   call.ticket->set_volume_lister(list_commit_volumes);
   call.start_work(request.conditions_size() + request.mutations_size(),
                   lifetime_.bind([this, &call, &request] {
-                    backend_.commit(call.context, std::move(request), make_outcome_completion(call));
+                    backend_.commit(call.context, std::move(request),
+                                    monitor_.observe_outcome(*call.trace, make_outcome_completion(call)));
                   }));
   return {};
 }
@@ -498,7 +523,18 @@ Result<> ApiService::handle_list_restores(RpcCall& call, RpcCall::Message& /*mes
 }
 
 Result<> ApiService::handle_get_statistics(RpcCall& call, RpcCall::Message& /*message*/) {
-  statistics_.collect(call.make_completion<v1::GetStatisticsResponse>());
+  statistics_.collect(
+      [credential = call.credential,
+       done = call.make_completion<v1::GetStatisticsResponse>()](Result<v1::GetStatisticsResponse> result) {
+        if (result) hide_unreadable_keys(*credential, *result->mutable_load());
+        done(std::move(result));
+      });
+  return {};
+}
+
+Result<> ApiService::handle_search_read_log(RpcCall& call, RpcCall::Message& message) {
+  read_log_.search(std::move(static_cast<v1::SearchReadLogRequest&>(message)),
+                   call.make_completion<v1::SearchReadLogResponse>());
   return {};
 }
 

@@ -16,6 +16,7 @@
 #include "node/authenticator.h"
 #include "node/read_log.h"
 #include "node/record_backend.h"
+#include "node/request_monitor.h"
 #include "node/rpc_call.h"
 #include "node/statistics_source.h"
 
@@ -27,7 +28,8 @@ class ApiService : public HttpHandler {
  public:
   ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder& admin_forwarder,
              AdmissionController& admission, const MemoryBudget& memory, StatisticsSource& statistics,
-             ReadLog::Appender append_read_log = nullptr);
+             RequestMonitor& monitor, ReadLog::Appender append_read_log = nullptr,
+             ReadLog::Searcher search_read_log = nullptr);
 
   tl::expected<BodyHandler, HttpResponse> accept_request(const HttpRequest& head) override;
   [[nodiscard]] HandlerLoad get_load() const override;
@@ -47,13 +49,18 @@ class ApiService : public HttpHandler {
   HttpResponse serve_page(const HttpRequest& head, std::string_view path);
   tl::expected<BodyHandler, HttpResponse> accept_metrics_request(const HttpRequest& head);
   // An unknown token is refused only once the map is confirmed.
-  tl::expected<BodyHandler, HttpResponse> refuse_request(const HttpRequest& head, const Error& error);
-  Result<CallPointer> parse_call(const HttpRequest& head, const Route& route, Codec codec);
+  tl::expected<BodyHandler, HttpResponse> refuse_request(const HttpRequest& head,
+                                                         const RequestMonitor::Trace& trace,
+                                                         const Error& error);
+  Result<CallPointer> parse_call(const HttpRequest& head, const Route& route, Codec codec,
+                                 const RequestMonitor::Trace& trace);
   Result<CallPointer> admit_call(const HttpRequest& head, const Route& route, CallPointer call);
   void start_call(Handler handler, const CallPointer& call, std::string body);
   void run_handler(Handler handler, const CallPointer& call, RpcCall::Message& request,
                    bool is_map_confirmed);
   Result<std::shared_ptr<const Credential>> authenticate(const HttpHeaders& headers);
+  // Also checks that the token may use the method of `trace`, and names the caller there.
+  Result<std::shared_ptr<const Credential>> authorize(const HttpRequest& head, RequestTrace& trace);
   // Answers `call` once the read log has its request, and the keys that the reply discloses.
   template <typename Response>
   Completion<Response> make_logged_completion(RpcCall& call);
@@ -70,6 +77,7 @@ class ApiService : public HttpHandler {
   Result<> handle_get_routes(RpcCall& call, RpcCall::Message& message);
   Result<> handle_list_restores(RpcCall& call, RpcCall::Message& message);
   Result<> handle_get_statistics(RpcCall& call, RpcCall::Message& message);
+  Result<> handle_search_read_log(RpcCall& call, RpcCall::Message& message);
   Result<> handle_admin_call(RpcCall& call, RpcCall::Message& message);
   void send_admin_reply(const CallPointer& call, std::string reply);
 
@@ -79,6 +87,7 @@ class ApiService : public HttpHandler {
   AdmissionController& admission_;
   const MemoryBudget& memory_;
   StatisticsSource& statistics_;
+  RequestMonitor& monitor_;
   Authenticator authenticator_;
   ReadLog read_log_;
   // By request path.

@@ -45,6 +45,11 @@ Result<std::shared_ptr<const Credential>> Authenticator::authenticate(const Http
   return found->second;
 }
 
+std::string_view get_office(const HttpHeaders& headers, const Credential& credential) {
+  if (!credential.office().empty()) return credential.office();
+  return find_header(headers, "twinstore-office").value_or(credential.name());
+}
+
 Result<WorkClass> resolve_priority(const HttpHeaders& headers, const Credential& credential) {
   const auto highest = static_cast<WorkClass>(
       std::min(credential.highest_priority(), static_cast<uint32_t>(WorkClass::kReport)));

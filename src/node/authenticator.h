@@ -26,6 +26,9 @@ class Authenticator {
   absl::flat_hash_map<std::string, std::shared_ptr<const Credential>> credentials_;
 };
 
+// The office of `credential`, else that in the Twinstore-Office header, else the name of `credential`.
+std::string_view get_office(const HttpHeaders& headers, const Credential& credential);
+
 // The class in the Twinstore-Priority header, by default the highest that `credential` may claim.
 Result<WorkClass> resolve_priority(const HttpHeaders& headers, const Credential& credential);
 

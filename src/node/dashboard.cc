@@ -31,6 +31,9 @@ constexpr unsigned char kHardwareModule[] = {
 constexpr unsigned char kLoadModule[] = {
 #embed "../../web/load.js"
 };
+constexpr unsigned char kProfileModule[] = {
+#embed "../../web/profile.js"
+};
 constexpr unsigned char kSummaryModule[] = {
 #embed "../../web/summary.js"
 };
@@ -39,7 +42,7 @@ constexpr unsigned char kSummaryModule[] = {
 constexpr std::pair<std::string_view, std::span<const unsigned char>> kScripts[] = {
     {"/dashboard.js", kScript},      {"/dom.js", kDomModule},           {"/events.js", kEventsModule},
     {"/format.js", kFormatModule},   {"/hardware.js", kHardwareModule}, {"/load.js", kLoadModule},
-    {"/summary.js", kSummaryModule},
+    {"/profile.js", kProfileModule}, {"/summary.js", kSummaryModule},
 };
 
 HttpResponse make_file_response(const char* content_type, std::span<const unsigned char> bytes) {

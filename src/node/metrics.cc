@@ -6,9 +6,11 @@
 #include <algorithm>
 #include <limits>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "admission/latency_counts.h"
+#include "node/load_profile.h"
 
 namespace twinstore {
 namespace {
@@ -69,8 +71,38 @@ void add_requests(const v1::PriorityStatistics& requests, MetricSet& metrics) {
   }
 }
 
+// Keys are personal data, so only the rate of the first one in each list appears.
+void add_load(const v1::NodeStatistics& node, MetricSet& metrics) {
+  metrics.add_counter("commits_total", "Commit requests answered with an outcome.", node.commit_count());
+  metrics.add_counter("commit_conflicts_total", "Commit requests whose condition failed.",
+                      node.conflict_count());
+  metrics.add_counter("requests_slow_total", "Slow record calls, logged or not.", node.slow_request_count());
+  metrics.add_counter("requests_denied_total", "Requests without a valid token or a permission.",
+                      node.denied_request_count());
+  const v1::LoadProfile& load = node.load();
+  for (const v1::OfficeLoad& office : load.offices() | std::views::take(kMaxLoadListLength)) {
+    const Labels labels{{"office", office.office()}};
+    metrics.add_gauge("office_requests_per_second", "Record calls of a busiest office.",
+                      office.requests_per_second(), labels);
+    metrics.add_gauge("office_conflicts_per_second", "Failed conditions of a busiest office.",
+                      office.conflicts_per_second(), labels);
+  }
+  if (!load.hot_keys().empty()) {
+    const v1::KeyLoad& key = load.hot_keys(0);
+    metrics.add_gauge("hottest_key_operations_per_second", "Reads and writes of the busiest key.",
+                      key.reads_per_second() + key.writes_per_second(), {{"keyspace", key.keyspace()}});
+  }
+  if (!load.contended_keys().empty()) {
+    const v1::KeyLoad& key = load.contended_keys(0);
+    metrics.add_gauge("most_contended_key_conflicts_per_second",
+                      "Failed conditions of the key with the most.", key.conflicts_per_second(),
+                      {{"keyspace", key.keyspace()}});
+  }
+}
+
 void add_node(const v1::NodeStatistics& node, MetricSet& metrics) {
   for (const v1::PriorityStatistics& requests : node.priorities()) add_requests(requests, metrics);
+  add_load(node, metrics);
   metrics.add_gauge("build_info", "The version of this node.", 1, {{"version", node.version()}});
   metrics.add_gauge("cpu_utilization", "Busy fraction of the event loop.", node.cpu_utilization());
   for (const auto& [resource, delay_ms] :
@@ -153,6 +185,9 @@ void add_local_redundancy(const std::string& node, const v1::GetStatusResponse& 
     metrics.add_gauge("volume_last_scrub_timestamp_seconds",
                       "When the copies were last compared; 0 if never.",
                       static_cast<double>(volume.last_scrub_seconds()), labels);
+    if (volume.has_size_bytes())
+      metrics.add_gauge("volume_size_bytes", "One copy on disk.", static_cast<double>(volume.size_bytes()),
+                        labels);
     add_redundancy("volume_", volume, labels, metrics);
   }
   for (const v1::VolumeStatus& log : status.commit_logs()) {
@@ -193,6 +228,13 @@ void add_cluster(const v1::GetStatusResponse& status, MetricSet& metrics) {
     if (controller.version().empty()) continue;
     metrics.add_gauge("controller_info", "The version of a controller that answers.", 1,
                       {{"controller", controller.name()}, {"version", controller.version()}});
+  }
+  if (status.feature_level() != 0)
+    metrics.add_gauge("feature_level", "The formats that the cluster uses.", status.feature_level());
+  for (const v1::KeyspaceStatus& keyspace : status.keyspaces()) {
+    if (!keyspace.has_size_bytes()) continue;
+    metrics.add_gauge("keyspace_size_bytes", "One copy of a keyspace on disk.",
+                      static_cast<double>(keyspace.size_bytes()), {{"keyspace", keyspace.name()}});
   }
   for (const v1::SiteStatus& site : status.sites()) {
     metrics.add_gauge("disks_not_up", "Disks that are down, failed or unknown.",

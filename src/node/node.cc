@@ -29,8 +29,9 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServ
     : options_(std::move(options)),
       runtime_(runtime),
       transport_(transport),
-      map_follower_(runtime, transport, state_file,
-                    [this](const wire::MapUpdate& update) { handle_map_update(update); }),
+      map_follower_(
+          runtime, transport, state_file,
+          [this](const wire::MapUpdate& update) { handle_map_update(update); }, options_.features),
       settings_(options_.file_settings, runtime, map_follower_.get_map(), [this] { apply_settings(); }),
       clock_(runtime),
       leases_(options_.id, timing_, runtime, transport, map_follower_.get_map()),
@@ -58,12 +59,12 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServ
                     static_cast<HostedRecordVolume*>(owner)->set_verdict_pending(is_result_pending);
                 }),
       statistics_(
-          context_, load_, admission_, pacer_, service_, disks_, [this] { return make_report(); },
+          context_, load_, admission_, pacer_, service_, disks_, requests_, [this] { return make_report(); },
           options_.get_certificate_expiry),
       admin_forwarder_(runtime, transport, context_.map, options_.controllers,
                        [this](auto done) { statistics_.collect_reports(std::move(done)); }),
-      api_service_(runtime, *this, admin_forwarder_, admission_, context_.memory, statistics_,
-                   options_.append_read_log) {
+      api_service_(runtime, *this, admin_forwarder_, admission_, context_.memory, statistics_, requests_,
+                   options_.append_read_log, options_.search_read_log) {
   repeat(kTickInterval, &Node::tick, lifetime_);
   repeat(kLoadSampleInterval, &Node::adjust_to_load, lifetime_);
   apply_settings();
@@ -328,6 +329,7 @@ void Node::send_heartbeats() {
 wire::NodeReport Node::make_report() {
   wire::NodeReport report;
   report.set_version(get_version());
+  report.set_max_feature_level(options_.features.max_level);
   report.set_node(options_.id);
   *report.mutable_file_settings() = settings_.get_reported_values();
   report.set_process_id(leases_.get_process_id());

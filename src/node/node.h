@@ -37,8 +37,10 @@ struct NodeOptions {
   // Returns NodeStatistics.certificate_expiry_seconds.
   std::function<int64_t()> get_certificate_expiry = [] { return 0; };
   ReadLog::Appender append_read_log;
+  ReadLog::Searcher search_read_log;
   // Whether to use it although the cluster does not require a read log.
   bool has_own_read_log = false;
+  FeatureSupport features;
 };
 
 // A storage node: holds replicas, serves clients and coordinates transactions. It does no I/O of its
@@ -108,6 +110,7 @@ class Node final : public PeerHandler, private RecordBackend {
   RepairPacer pacer_;
   FragmentReceiver fragment_receiver_;
   const NodeContext context_;
+  RequestMonitor requests_{options_.id, runtime_, context_.map};
   PauseTracker pauses_{runtime_.now()};
   DelayMeter delays_{context_, timing_, load_};
   // Before volumes_, whose replicas use its stores.

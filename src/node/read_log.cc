@@ -13,6 +13,8 @@ namespace {
 // A longer page, such as a backup's, is logged as a range.
 constexpr int kMaxListedPageCount = 100;
 constexpr size_t kMaxWaitingEntryCount = 4096;
+// Appends wait for the searches before them.
+constexpr int kMaxSearchCount = 4;
 // Beyond this, replies fail without waiting for their deadlines, so that clients can use another node.
 constexpr Duration kMaxAppendDuration = 1s;
 constexpr Duration kTimeoutCheckInterval = 10ms;
@@ -53,6 +55,7 @@ LoggedRead describe_read(const google::protobuf::Message& request) {
     read.is_commit = true;
     for (const v1::Condition& condition : commit->conditions())
       read.keys.push_back(get_condition_key(condition));
+    for (const v1::Mutation& mutation : commit->mutations()) read.changed_keys.push_back(mutation.key());
   }
   return read;
 }
@@ -73,6 +76,8 @@ void add_disclosed_keys(const v1::ReadChangesResponse& response, LoggedRead& rea
 }
 
 void add_disclosed_keys(const v1::CommitResponse& response, LoggedRead& read) {
+  if (response.outcome() != v1::OUTCOME_COMMITTED) read.changed_keys.clear();
+  read.commit_version = response.version();
   add_keys(response.conflicts(), read);
   add_keys(response.results(), read);
   std::ranges::sort(read.keys);
@@ -81,29 +86,63 @@ void add_disclosed_keys(const v1::CommitResponse& response, LoggedRead& read) {
 
 std::string ReadLog::format_entry(const Entry& entry) {
   const std::tm time = fmt::gmtime(static_cast<std::time_t>(entry.wall_micros / 1'000'000));
-  boost::json::object line{
-      {"time", fmt::format("{:%FT%TZ}", time)}, {"token", entry.token_name}, {"method", entry.method}};
-  const auto& [request_fields, keys, range_count, is_commit] = entry.read;
+  boost::json::object line{{"time", fmt::format("{:%FT%TZ}", time)},
+                           {"token", entry.request.token_name},
+                           {"method", entry.request.method},
+                           {"request_id", entry.request.id.format()},
+                           {"address", entry.request.address}};
+  if (!entry.request.actor.empty()) line["actor"] = entry.request.actor;
+  const auto& [request_fields, keys, range_count, is_commit, changed_keys, commit_version] = entry.read;
   for (const auto& [name, value] : request_fields) line[name] = value;
   if (range_count == 0) {
     line["keys"] = boost::json::array(keys.begin(), keys.end());
   } else {
     line.insert({{"first_key", keys.front()}, {"last_key", keys.back()}, {"count", range_count}});
   }
+  if (!changed_keys.empty()) {
+    line["changed_keys"] = boost::json::array(changed_keys.begin(), changed_keys.end());
+    if (commit_version != 0) line["version"] = std::to_string(commit_version);
+  }
   return boost::json::serialize(line) + '\n';
 }
 
-void ReadLog::add_entry(std::string token_name, std::string method, LoggedRead read, Time deadline,
-                        Completion<> done) {
+void ReadLog::add_entry(const RequestTrace& request, LoggedRead read, Time deadline, Completion<> done) {
   if (is_hung()) return done(make_timeout_error());
   if (entries_.size() >= kMaxWaitingEntryCount) {
     return done(make_error(ErrorCode::kUnavailable, "{} replies already wait for this node's read log",
                            entries_.size()));
   }
-  entries_.push_back({runtime_.get_wall_micros(), std::move(token_name), std::move(method), std::move(read)});
+  entries_.push_back({runtime_.get_wall_micros(), request, std::move(read)});
   next_replies_.push_back({deadline, std::move(done)});
   if (!append_start_time_) start_append();
   schedule_timeout_check();
+}
+
+void ReadLog::add_change(const RequestTrace& request, LoggedRead read) {
+  if (read.changed_keys.empty()) return;
+  read.keys.clear();
+  add_entry(request, std::move(read), Time::max(), [](const Result<>&) {});
+}
+
+void ReadLog::search(v1::SearchReadLogRequest request, Completion<v1::SearchReadLogResponse> done) {
+  if (!search_lines_) return done(make_error(ErrorCode::kUnimplemented, "this node has no read log"));
+  if (search_count_ == kMaxSearchCount) {
+    return done(make_error(ErrorCode::kResourceExhausted, "{} searches of this node's read log are running",
+                           search_count_));
+  }
+  ++search_count_;
+  const auto result = std::make_shared<Result<v1::SearchReadLogResponse>>();
+  const bool is_first_page = request.cursor().empty();
+  runtime_.run_blocking_work(
+      [result, search_lines = search_lines_, request = std::move(request)] {
+        *result = search_lines(request);
+      },
+      lifetime_.bind([this, result, is_first_page, done = std::move(done)] {
+        --search_count_;
+        if (*result && is_first_page && !is_enabled())
+          (*result)->add_warnings("its read log is off; set audit.read_log_policy=required");
+        done(std::move(*result));
+      }));
 }
 
 void ReadLog::start_append() {

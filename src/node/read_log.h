@@ -4,8 +4,10 @@
 #include <string>
 #include <vector>
 
+#include "common/request_trace.h"
 #include "common/result.h"
 #include "common/runtime.h"
+#include "twinstore/v1/monitor.pb.h"
 #include "twinstore/v1/record.pb.h"
 
 namespace twinstore {
@@ -18,6 +20,10 @@ struct LoggedRead {
   // If not 0, `keys` holds only the first and the last of this many.
   size_t range_count = 0;
   bool is_commit = false;
+  // Those of the mutations, unless the reply says that the transaction has not committed.
+  std::vector<std::string> changed_keys;
+  // 0 if its outcome is unknown.
+  uint64_t commit_version = 0;
 
   [[nodiscard]] bool is_blind_write() const { return is_commit && keys.empty(); }
 };
@@ -28,28 +34,32 @@ void add_disclosed_keys(const v1::ScanResponse& response, LoggedRead& read);
 void add_disclosed_keys(const v1::ReadChangesResponse& response, LoggedRead& read);
 void add_disclosed_keys(const v1::CommitResponse& response, LoggedRead& read);
 
-// Records which token read which keys, as JSON lines (docs/deployment.md).
+// Records who read and changed which keys, as JSON lines (docs/deployment.md).
 class ReadLog {
  public:
   // It may block, and runs on another thread, one call at a time.
   using Appender = std::function<Result<>(std::string_view lines)>;
 
+  // The same holds for this. See read_log_search.h.
+  using Searcher = std::function<Result<v1::SearchReadLogResponse>(const v1::SearchReadLogRequest&)>;
+
   // Without an appender the log is off.
-  ReadLog(Runtime& runtime, Appender append_lines)
-      : runtime_(runtime), append_lines_(std::move(append_lines)) {}
+  ReadLog(Runtime& runtime, Appender append_lines, Searcher search_lines)
+      : runtime_(runtime), append_lines_(std::move(append_lines)), search_lines_(std::move(search_lines)) {}
 
   [[nodiscard]] bool is_enabled() const { return is_enabled_ && append_lines_ != nullptr; }
   void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
   // `done` runs once the line is appended. It fails with kUnavailable after an error, at `deadline`, and
   // while an append hangs.
-  void add_entry(std::string token_name, std::string method, LoggedRead read, Time deadline,
-                 Completion<> done);
+  void add_entry(const RequestTrace& request, LoggedRead read, Time deadline, Completion<> done);
+  // For a commit whose reply discloses nothing, and so does not wait. The change itself stores its author.
+  void add_change(const RequestTrace& request, LoggedRead read);
+  void search(v1::SearchReadLogRequest request, Completion<v1::SearchReadLogResponse> done);
 
  private:
   struct Entry {
     uint64_t wall_micros = 0;
-    std::string token_name;
-    std::string method;
+    RequestTrace request;
     LoggedRead read;
   };
 
@@ -68,6 +78,8 @@ class ReadLog {
 
   Runtime& runtime_;
   const Appender append_lines_;
+  const Searcher search_lines_;
+  int search_count_ = 0;
   bool is_enabled_ = true;
   // These wait for the next append.
   std::vector<Entry> entries_;

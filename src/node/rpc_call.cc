@@ -59,6 +59,7 @@ void RpcCall::start_work(size_t operation_count, Task work) {
 
 void RpcCall::run_work(const Task& work) {
   const std::shared_ptr<Message> request = std::move(request_);
+  trace->start_time = runtime_.get_task_time();
   if (runtime_.now() < context.deadline) return work();
   send_error({ErrorCode::kUnavailable, "Connect-Timeout-Ms elapsed before the request could start"});
 }
@@ -77,6 +78,7 @@ void RpcCall::send_error(const Error& error) {
 }
 
 void RpcCall::send_message(std::shared_ptr<Message> message) {
+  if (!trace->result_time) trace->result_time = runtime_.get_task_time();
   const size_t size = message->ByteSizeLong();
   if (size <= kMaxInlineBytes) return send_body(encode_message(*message, codec_));
   if (const Result<> reserved = reserve_reply(size); !reserved) return send_error(reserved.error());

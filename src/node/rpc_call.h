@@ -55,6 +55,8 @@ class RpcCall : public std::enable_shared_from_this<RpcCall> {
   const google::protobuf::MethodDescriptor& method;
   const RequestContext context;
   const std::shared_ptr<const Credential> credential;
+  // The object that `context` points to.
+  std::shared_ptr<RequestTrace> trace;
   // Null unless the method needs admission.
   std::shared_ptr<AdmissionController::Ticket> ticket;
   // Set once the body has arrived.

@@ -6,6 +6,7 @@
 #include "cluster/site_readiness.h"
 #include "common/connect_protocol.h"
 #include "common/version.h"
+#include "node/load_profile.h"
 
 namespace twinstore {
 namespace {
@@ -102,6 +103,7 @@ v1::NodeStatistics StatisticsCollector::describe_node() const {
     statistics.mutable_latency_counts()->Add(counts.latencies.counts.begin(), counts.latencies.counts.end());
     statistics.set_latency_sum_ms(counts.latencies.sum_ms);
   }
+  requests_.fill_statistics(node);
   node.set_version(get_version());
   node.set_certificate_expiry_seconds(get_certificate_expiry_());
   node.set_cpu_utilization(context_.runtime.get_load().busy_fraction);
@@ -126,6 +128,7 @@ void StatisticsCollector::collect(Completion<v1::GetStatisticsResponse> done) {
     response.mutable_latency_bounds_ms()->Add(LatencyCounts::kBoundsMs.begin(),
                                               LatencyCounts::kBoundsMs.end());
     add_readiness(context_.map, call.reports, call.disk_loads, response);
+    merge_load_profiles(response);
     done(std::move(response));
   });
 }

@@ -5,6 +5,7 @@
 #include "admission/admission_controller.h"
 #include "cluster/status.h"
 #include "node/disk_set.h"
+#include "node/request_monitor.h"
 #include "node/service_monitor.h"
 #include "node/statistics_source.h"
 #include "replication/context.h"
@@ -18,7 +19,7 @@ class StatisticsCollector final : public StatisticsSource {
  public:
   StatisticsCollector(const NodeContext& context, const LoadMonitor& load,
                       const AdmissionController& admission, const RepairPacer& pacer,
-                      const ServiceMonitor& service, const DiskSet& disks,
+                      const ServiceMonitor& service, const DiskSet& disks, const RequestMonitor& requests,
                       std::function<wire::NodeReport()> make_report,
                       std::function<int64_t()> get_certificate_expiry)
       : context_(context),
@@ -27,6 +28,7 @@ class StatisticsCollector final : public StatisticsSource {
         pacer_(pacer),
         service_(service),
         disks_(disks),
+        requests_(requests),
         make_report_(std::move(make_report)),
         get_certificate_expiry_(std::move(get_certificate_expiry)) {}
 
@@ -53,6 +55,7 @@ class StatisticsCollector final : public StatisticsSource {
   const RepairPacer& pacer_;
   const ServiceMonitor& service_;
   const DiskSet& disks_;
+  const RequestMonitor& requests_;
   std::function<wire::NodeReport()> make_report_;
   std::function<int64_t()> get_certificate_expiry_;
   // Concurrent requests share one collection.

@@ -35,6 +35,10 @@ bool has_prefixes(const Credential& credential) {
   return !credential.prefixes().empty() || !credential.read_prefixes().empty();
 }
 
+bool is_key_readable(const Credential& credential, std::string_view key) {
+  return is_key_allowed(credential, Access::kRead, key);
+}
+
 Result<> check_scope(const Credential& credential, const v1::GetRequest& request) {
   for (const std::string& key : request.keys()) {
     if (auto allowed = check_key(credential, Access::kRead, key); !allowed) return allowed;

@@ -8,6 +8,8 @@
 namespace twinstore {
 
 bool has_prefixes(const Credential& credential);
+// By its prefixes, whatever its role.
+bool is_key_readable(const Credential& credential, std::string_view key);
 
 Result<> check_scope(const Credential& credential, const v1::GetRequest& request);
 Result<> check_scope(const Credential& credential, const v1::CommitRequest& request);

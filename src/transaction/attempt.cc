@@ -152,6 +152,7 @@ void Attempt::write_if_ordered() {
   if (!decision_.outcome.empty()) commit.set_outcome(std::move(decision_.outcome));
   copy_outcome_suffixes(lock_, commit);
   commit.set_allocated_transaction_id(lock_.release_transaction_id());
+  if (!lock_.mutations().empty()) commit.set_allocated_author(lock_.release_author());
   commit.set_allocated_mutations(lock_.release_mutations());
   writer_.write_commit(std::move(commit));
   finish();

@@ -115,6 +115,7 @@ void CommitCoordinator::start_attempt(TransactionPointer transaction) {
 
 CommitCoordinator::Transaction* CommitCoordinator::add_attempt(TransactionPointer transaction, AttemptId id) {
   transaction->attempt = id;
+  if (!transaction->start_time) transaction->start_time = context_.runtime.get_task_time();
   transaction->stage = Stage::kWaitingForSpace;
   transaction->is_wounded = false;
   transaction->response.Clear();
@@ -245,6 +246,7 @@ void CommitCoordinator::handle_vote(wire::Vote& vote) {
   Transaction& transaction = *entry->second;
   Part* part = transaction.find_part(vote.volume());
   if (part == nullptr || part->tenure) return;
+  transaction.lock_timing.set_last_volume(vote.volume());
   if (vote.timestamp() == 0) return handle_refusal(end_attempt(transaction), vote);
   clock_.observe(vote.timestamp());
   part->tenure = Tenure{vote.tenure()};
@@ -288,6 +290,7 @@ void CommitCoordinator::append_record(Transaction& transaction) {
     *record.mutable_outcome() = make_failed_outcome(*transaction.plan, *transaction.failure);
   } else {
     *record.mutable_outcome() = transaction.plan->outcome();
+    record.set_author(transaction.plan->author());
     record.mutable_outcome()->clear_attempt();
     record.mutable_outcome()->clear_request_hash();
     v1::CommitResponse& response = *record.mutable_outcome()->mutable_response() =
@@ -308,6 +311,8 @@ void CommitCoordinator::append_record(Transaction& transaction) {
     if (!transaction.failure) logged.set_mutations(part.lock->mutations());
     if (part.is_contended) send_decision(transaction.attempt, logged.volume(), transaction.timestamp);
   }
+  transaction.lock_timing.set_duration_us((context_.runtime.get_task_time() - *transaction.start_time) / 1us);
+  if (transaction.observed_call) transaction.observed_call->lock_timing = transaction.lock_timing;
   log_.append(record, transaction.observed_call);
   if (static_cast<size_t>(record.GetCachedSize()) > MessageCache::kMaxBytes) record = wire::CommitRecord();
   record.Clear();
@@ -318,6 +323,7 @@ void CommitCoordinator::handle_commit(AttemptId attempt, wire::StoredOutcome& ou
   if (entry.empty()) return;
   Transaction& transaction = *entry.mapped();
   wire::CommitResult result;
+  *result.mutable_lock_timing() = transaction.lock_timing;
   if (transaction.failure && (!outcome.has_response() || transaction.failure->omits_conflict_values())) {
     *result.mutable_outcome() = std::move(outcome);
   } else {

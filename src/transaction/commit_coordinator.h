@@ -55,6 +55,10 @@ class CommitCoordinator {
     bool locks_adds_exclusively = false;
     // Where an attempt last waited for locks until its timeout; 0 if none has.
     VolumeId locked_volume = 0;
+    // When its first attempt began.
+    std::optional<Time> start_time;
+    // The duration is set at the append.
+    wire::LockTiming lock_timing;
 
     // The rest is about the current attempt.
     AttemptId attempt{};

@@ -84,6 +84,7 @@ void CommitLog::send_pending_result(ObservedRecord observed, LogIndex index) {
   message.set_required_revision(config.revision());
   wire::PendingResult& result = *message.mutable_pending_result();
   result.set_call_id(observed.call.call_id);
+  *result.mutable_lock_timing() = observed.call.lock_timing;
   result.set_log(id_);
   result.set_epoch(config.epoch());
   result.set_index(index);

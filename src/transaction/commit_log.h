@@ -23,6 +23,7 @@ class CommitLog final : private CommitLogState::Observer {
   struct ObservedCall {
     NodeId node = 0;
     uint64_t call_id = 0;
+    wire::LockTiming lock_timing = {};
   };
 
   CommitLog(const NodeContext& node, HybridClock& clock, VolumeId id, Mirror& mirror, CommitLogState& state,

@@ -2,9 +2,19 @@
 
 #include <tuple>
 
+#include "transaction/author.h"
 #include "transaction/lock_message.h"
 
 namespace twinstore {
+namespace {
+
+void trace_lock_timing(const RequestContext& request, const wire::LockTiming& timing) {
+  if (request.trace == nullptr) return;
+  request.trace->lock_duration = timing.duration_us() * 1us;
+  request.trace->last_voting_volume = timing.last_volume();
+}
+
+}  // namespace
 
 void CommitRouter::commit(RequestContext request, const v1::CommitRequest& body, const CommitOptions& options,
                           CommitCompletion done) {
@@ -12,6 +22,8 @@ void CommitRouter::commit(RequestContext request, const v1::CommitRequest& body,
     return done(make_error(ErrorCode::kInvalidArgument, "conditions and mutations are both empty"), false);
   wire::TransactionPlan plan =
       make_transaction_plan(context_.map, body, options, clock_.generate_timestamp());
+  if (request.trace != nullptr && !body.mutations().empty())
+    plan.set_author(encode_author(context_.map, *request.trace));
   start_call({.request = request,
               .plan = std::make_shared<const wire::TransactionPlan>(std::move(plan)),
               .done = std::move(done)});
@@ -108,8 +120,10 @@ void CommitRouter::finish_observed_calls() {
       message.mutable_decision()->Swap(&decision);
       context_.send_to_owner(message.decision().volume(), message);
     }
-    if (const auto call = calls_.extract(result.call_id()))
+    if (const auto call = calls_.extract(result.call_id())) {
+      trace_lock_timing(call.mapped().request, result.lock_timing());
       call.mapped().done(std::move(*result.mutable_response()), false);
+    }
     return true;
   });
 }
@@ -143,6 +157,7 @@ void CommitRouter::handle_result(wire::CommitResult& result) {
   const auto entry = calls_.extract(result.call_id());
   if (entry.empty()) return;
   PendingCommit& commit = entry.mapped();
+  if (result.has_lock_timing()) trace_lock_timing(commit.request, result.lock_timing());
   if (result.has_response()) return commit.done(std::move(*result.mutable_response()), false);
   if (result.has_outcome()) {
     return reads_.report_outcome(commit.request, std::move(*result.mutable_outcome()),

@@ -46,6 +46,7 @@ wire::Commit CommittedRecord::make_commit(const ClusterMap& map, VolumeId log,
   commit.set_vote_epoch(part.vote_epoch());
   commit.set_transaction_id(record.transaction_id());
   commit.set_mutations(part.mutations());
+  if (!part.mutations().empty()) commit.set_author(record.author());
   *commit.mutable_outcome_suffixes() = part.outcome_suffixes();
   if (part.stores_outcome()) outcome.serialize_part(map, part.volume(), *commit.mutable_outcome());
   return commit;

@@ -13,6 +13,7 @@ wire::PeerMessage& make_lock_message(const NodeContext& context, const AttemptHe
   lock.MergeFrom(part);
   if (!lock.mutations().empty() || !lock.outcome_suffixes().empty())
     lock.set_transaction_id(plan.transaction_id());
+  if (!lock.mutations().empty()) lock.set_author(plan.author());
   lock.set_attempt_id(static_cast<uint64_t>(header.attempt));
   lock.set_log(header.log);
   lock.set_log_tenure(log_config.owner_since_epoch());

@@ -183,7 +183,7 @@ size_t count_outcome_cells(const wire::CommitRecord& record) {
 
 size_t estimate_record_bytes(const wire::TransactionPlan& plan) {
   const wire::StoredOutcome& outcome = plan.outcome();
-  return estimate_part_bytes(plan.parts()) +
+  return estimate_part_bytes(plan.parts()) + plan.parts_size() * plan.author().size() +
          estimate_outcome_bytes(outcome.names_size() + outcome.copies_size(), plan.result_bytes(),
                                 plan.error_bytes() + estimate_planned_bytes(outcome));
 }
@@ -195,7 +195,7 @@ size_t estimate_record_bytes(const wire::TransactionPlan& plan, const wire::Stor
 
 size_t estimate_record_bytes(const wire::CommitRecord& record) {
   const wire::StoredOutcome& outcome = record.outcome();
-  return estimate_part_bytes(record.parts()) +
+  return estimate_part_bytes(record.parts()) + record.parts_size() * record.author().size() +
          estimate_outcome_bytes(
              count_outcome_cells(record), estimate_result_bytes(outcome.response()),
              is_committed(outcome) ? estimate_planned_bytes(outcome) : outcome.ByteSizeLong());

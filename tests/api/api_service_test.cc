@@ -109,7 +109,8 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
   AdminForwarder forwarder{
       runtime, *this, map, {kFirstControllerId, kFirstControllerId + 1}, [](auto done) { done({}); }};
   MemoryBudget memory;
-  ApiService service{runtime, *this, forwarder, admission, memory, *this};
+  RequestMonitor monitor{1, runtime, map};
+  ApiService service{runtime, *this, forwarder, admission, memory, *this, monitor};
   Result<v1::GetResponse> get_result;
   bool has_recent_map = true;
   Result<> map_confirmation;
@@ -309,8 +310,8 @@ TEST_F(ApiServiceTest, MutatingAdminCallGoesOnceToAControllerThatAnswered) {
 }
 
 TEST_F(ApiServiceTest, HungReadLogFailsReadsByTheirDeadlines) {
-  ApiService logged{
-      runtime, *this, forwarder, admission, memory, *this, [](std::string_view) { return Result<>(); }};
+  ApiService logged{runtime, *this, forwarder, admission,
+                    memory,  *this, monitor,   [](std::string_view) { return Result<>(); }};
   get_result->add_records()->set_key("north/a");
   std::vector<int> statuses;
   const auto start_get = [&](const char* timeout_ms) {

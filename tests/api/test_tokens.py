@@ -253,7 +253,8 @@ class ReadLogTest(TokenTestCase):
     lab_options = '--extra-topology audit.read_log="reads.log"'
 
     def test_reads_are_logged_before_their_replies(self) -> None:
-        self.admin.commit([Put(f"north/page/{index:03}", 1) for index in range(101)])
+        page_keys = [f"north/page/{index:03}" for index in range(101)]
+        page_version = self.admin.commit([Put(key, 1) for key in page_keys], transaction_id="page").version
         clerk = self.create_client("clerk", "--role writer")
         clerk.get(['north/"quoted"\n'])
         clerk.search("north/page/", limit=2)
@@ -264,7 +265,7 @@ class ReadLogTest(TokenTestCase):
         clerk.commit([], {"north/absent": 0}, transaction_id="held")
         clerk.get_transaction("unknown", "north/a")
         token = clerk.read_changes("north/fed").next_token
-        clerk.commit([Put("north/unread", 1), Put("north/fed", 1)])
+        version = clerk.commit([Put("north/unread", 1), Put("north/fed", 1)], transaction_id="blind").version
         next(page for page in clerk.follow_changes("north/fed", token) if page.changes)
         paths = list(self.lab_directory.glob("**/reads.log"))
         entries = [json.loads(line) for path in paths for line in path.read_text().splitlines()]
@@ -286,10 +287,18 @@ class ReadLogTest(TokenTestCase):
             {"method": "Commit", "transaction_id": "failed", "keys": ["north/page/007"]},
             {"method": "Commit", "transaction_id": "held", "keys": ["north/absent"]},
             {"method": "GetTransaction", "transaction_id": "unknown", "key": "north/a", "keys": []},
+            {"token": "admin", "transaction_id": "page", "changed_keys": page_keys, "version": str(page_version)},
+            {"transaction_id": "blind", "changed_keys": ["north/unread", "north/fed"], "version": str(version)},
         ]
+        varying = {"time": None, "request_id": None}
+        defaults = {"token": "clerk", "address": "127.0.0.1", "method": "Commit", "keys": []}
+        for fields in expected_entries:
+            fields.update({name: value for name, value in defaults.items() if name not in fields})
+            if "count" in fields:
+                del fields["keys"]
         self.assertEqual(
-            {json.dumps(entry | {"time": None}) for entry in entries},
-            {json.dumps({"time": None, "token": "clerk", **fields}) for fields in expected_entries},
+            {json.dumps(entry | varying, sort_keys=True) for entry in entries},
+            {json.dumps(fields | varying, sort_keys=True) for fields in expected_entries},
         )
 
         for path in paths:

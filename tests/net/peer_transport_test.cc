@@ -291,6 +291,15 @@ TEST_F(PeerTransportTest, RefusesAnotherClusterId) {
   expect_refusal();
 }
 
+TEST_F(PeerTransportTest, ConnectsOnlyReleasesWithACommonFeatureLevel) {
+  start_endpoint(first, "north-01", {.id = 1, .features = {1, 2}});
+  start_endpoint(second, "north-02", {.id = 2, .features = {3, 4}});
+  expect_refusal();
+  start_endpoint(second, "north-02", {.id = 2, .features = {2, 3}});
+  first.transport->set_peer_address(2, second.get_address());
+  EXPECT_TRUE(send_until_received(2));
+}
+
 TEST_F(PeerTransportTest, RefusesAListenerWithAnotherPeersCertificate) {
   start_endpoint(second, "south-01", {.id = 2});
   expect_refusal();

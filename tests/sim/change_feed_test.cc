@@ -20,6 +20,7 @@ class ChangeFeedTest : public ScenarioTest, public testing::WithParamInterface<u
   void commit_next(Client& client) {
     v1::CommitRequest request;
     request.set_transaction_id(fmt::format("feed-{}", ++transaction_count_));
+    senders_[request.transaction_id()] = &client;
     Random& random = get_scenario().get_world().get_random();
     const auto draw_key = [&](const char* keyspace, const char* kind) {
       return fmt::format("{}/feed/{}{}", keyspace, kind, random.draw_index(kKeysPerKeyspace));
@@ -50,14 +51,22 @@ class ChangeFeedTest : public ScenarioTest, public testing::WithParamInterface<u
     run_for(150ms);
   }
 
+  Client& add_client(SiteId site) {
+    const std::string actor = get_cluster().make_client_config(site).actor;
+    Client& client = get_cluster().add_client(site);
+    actors_[&client] = actor;
+    return client;
+  }
+
   void start_load() {
     start_cluster({.seed = GetParam(),
                    .copies_per_site = static_cast<uint32_t>(1 + GetParam() % 2),
                    .keyspaces = {{"north", kNorth, 2}, {"south", kSouth, 1}, {"state", std::nullopt, 2}},
+                   .has_actors = true,
                    .disk = {.short_read_probability = 0.3}});
-    for (SiteId site : {kNorth, kSouth}) readers_.push_back(&get_cluster().add_client(site));
+    for (SiteId site : {kNorth, kSouth}) readers_.push_back(&add_client(site));
     while (feed_.token.empty()) read_page(*readers_[0]);
-    for (int index = 0; index < kWriterCount; ++index) commit_next(get_cluster().add_client(index % 2));
+    for (int index = 0; index < kWriterCount; ++index) commit_next(add_client(index % 2));
   }
 
   void read_for(Duration duration) {
@@ -84,6 +93,9 @@ class ChangeFeedTest : public ScenarioTest, public testing::WithParamInterface<u
         EXPECT_EQ((feed_.versions[{request.transaction_id(), mutation.key()}]), version)
             << request.transaction_id();
     }
+    for (const auto& [id, actors] : feed_.actors) {
+      if (senders_.contains(id)) EXPECT_THAT(actors, testing::ElementsAre(actors_.at(senders_[id]))) << id;
+    }
     v1::GetRequest request;
     for (const auto& [key, record] : feed_.records) {
       if (key.find("/feed/") != std::string::npos) request.add_keys(key);
@@ -96,6 +108,9 @@ class ChangeFeedTest : public ScenarioTest, public testing::WithParamInterface<u
 
   FeedChecker feed_;
   std::vector<Client*> readers_;
+  std::map<const Client*, std::string> actors_;
+  // By transaction id.
+  std::map<std::string, const Client*> senders_;
   std::vector<std::pair<v1::CommitRequest, Timestamp>> acknowledged_;
   std::optional<FaultInjector> injector_;
   int transaction_count_ = 0;

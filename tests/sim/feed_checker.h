@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <set>
 
 #include "common/ids.h"
 #include "twinstore/v1/record.pb.h"
@@ -15,6 +16,9 @@ class FeedChecker {
   void add_page(const v1::ReadChangesResponse& page) {
     for (const v1::Change& change : page.changes()) {
       const v1::Record& record = change.record();
+      // Every simulated client has this token.
+      EXPECT_EQ(change.token_name(), "admin") << record.key();
+      actors[change.transaction_id()].insert(change.actor());
       EXPECT_GT(change.commit_version(), complete_version) << "late change of " << record.key();
       EXPECT_TRUE(
           versions.try_emplace({change.transaction_id(), record.key()}, change.commit_version()).second);
@@ -40,6 +44,8 @@ class FeedChecker {
   Timestamp complete_version = 0;
   std::map<std::string, v1::Record> records;
   std::map<std::string, Timestamp> stored_versions;
+  // By transaction id.
+  std::map<std::string, std::set<std::string>> actors;
   // By transaction id and key.
   std::map<std::pair<std::string, std::string>, Timestamp> versions;
 };

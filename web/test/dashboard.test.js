@@ -82,9 +82,10 @@ async function waitForRefreshes() {
  * @param {string} method Of RecordService.
  * @param {object} data
  * @param {() => Promise<unknown>} action
+ * @param {Record<string, string>} otherHeaders
  */
-async function runWithRequests(method, data, action) {
-  const headers = { Authorization: `Bearer ${config.token}`, "Connect-Timeout-Ms": "1000" };
+async function runWithRequests(method, data, action, otherHeaders = {}) {
+  const headers = { Authorization: `Bearer ${config.token}`, "Connect-Timeout-Ms": "1000", ...otherHeaders };
   let isDone = false;
   const sendRequests = async () => {
     for (; !isDone; await sleep(20)) await page.request.post(`${config.sites.south[0]}/twinstore.v1.RecordService/${method}`, { headers, data });
@@ -166,6 +167,37 @@ test("a monitor token sees status, statistics and events", async () => {
   await runWithRequests("Get", { keys: ["south/a"] }, () => waitForPositiveRate("Succeeded/s"));
   await page.locator(".events li", { hasText: "CLUSTER_CREATED" }).waitFor({ state: "attached" });
   assert.doesNotMatch(await getText("body"), /could not be read/);
+  await page.getByRole("button", { name: "Sign out" }).click();
+});
+
+test("the office and key of a load are named as text, and a monitor token sees no key", async () => {
+  const office = "<img src=x onerror=alert(1)>";
+  const key = `south/{c1042}/<script>alert(1)</script>\u202e${"x".repeat(300)}`;
+  const data = { conditions: [{ key, version: "1" }] };
+  const monitorToken = runCommand("token", "create", "load-wallboard", "--role", "monitor").trim();
+  await signIn(config.token);
+  await runWithRequests("Commit", data, async () => {
+    await waitForText("#offices tr", office);
+    await waitForText("#offices p", /commits\/s, 100% with a failed condition/);
+    await waitForText("#requests .note", /commits\/s fail their condition/);
+    for (const list of ["contended", "hot"]) await waitForText(`#keys [data-key=${list}] tr`, key);
+    runLab("fault", "delay", "site:south", "--latency-ms", "60");
+    await page.locator("#slow-requests td", { hasText: key }).first().waitFor({ state: "attached" });
+    runLab("fault", "heal", "all");
+    await page.locator("#slow-requests summary").click();
+    await waitForText("#slow-requests td", /queue \d+, lock \d+ \(volume [1-9]\d*\), commit \d+/);
+    await saveScreenshot("load");
+    assert.equal(await page.locator("main img, main script").count(), 0);
+    for (const viewport of [PHONE, DESKTOP]) {
+      await page.setViewportSize(viewport);
+      assert.ok((await page.evaluate(() => document.documentElement.scrollWidth)) <= viewport.width);
+    }
+    await page.getByRole("button", { name: "Sign out" }).click();
+    await signIn(monitorToken);
+    await waitForText("#keys [data-key=contended] tr", "a key of south");
+    await waitForText("#keyspaces tr", "south");
+    assert.doesNotMatch(await page.content(), /c1042/);
+  }, { "Twinstore-Office": office });
   await page.getByRole("button", { name: "Sign out" }).click();
 });
 

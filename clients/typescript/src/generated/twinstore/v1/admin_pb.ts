@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file twinstore/v1/admin.proto.
  */
 export const file_twinstore_v1_admin: GenFile = /*@__PURE__*/
-  fileDesc("Chh0d2luc3RvcmUvdjEvYWRtaW4ucHJvdG8SDHR3aW5zdG9yZS52MSJECg5SZXBhaXJFc3RpbWF0ZRIXCg9yZW1haW5pbmdfYnl0ZXMYASABKAQSGQoRcmVtYWluaW5nX3NlY29uZHMYAiABKAQirQEKDVJlcGxpY2FTdGF0dXMSDAoEZGlzaxgBIAEoCRIMCgRzaXRlGAIgASgJEhIKCmRpc2tfZ3JvdXAYAyABKAkSKQoFc3RhdGUYBCABKA4yGi50d2luc3RvcmUudjEuUmVwbGljYVN0YXRlEhMKC2lzX2xvZ19vbmx5GAUgASgIEiwKBnJlcGFpchgGIAEoCzIcLnR3aW5zdG9yZS52MS5SZXBhaXJFc3RpbWF0ZSLCBgoMVm9sdW1lU3RhdHVzEgoKAmlkGAEgASgNEhAKCGtleXNwYWNlGAIgASgJEg0KBWVwb2NoGAMgASgEEhIKCm93bmVyX3NpdGUYBCABKAkSGwoOaGVhbHRoeV9jb3BpZXMYBSABKA1IAIgBARIVCg10YXJnZXRfY29waWVzGAYgASgNEi0KCHJlcGxpY2FzGAcgAygLMhsudHdpbnN0b3JlLnYxLlJlcGxpY2FTdGF0dXMSEgoKb3duZXJfZGlzaxgIIAEoCRIkCgZoZWFsdGgYCSABKA4yFC50d2luc3RvcmUudjEuSGVhbHRoEhkKDGRvbWFpbl9jb3VudBgKIAEoDUgBiAEBEhcKCnNpdGVfY291bnQYCyABKA1IAogBARIfChJ3cml0ZV9kb21haW5fY291bnQYDCABKA1IA4gBARIlChhzdXJ2aXZhYmxlX2ZhaWx1cmVfY291bnQYDSABKA1IBIgBARIdChBkZWdyYWRlZF9zZWNvbmRzGA4gASgESAWIAQESFQoNYXdhaXRlZF9kaXNrcxgPIAMoCRIVCg1pc19vd25lcl9ob21lGBAgASgIEhQKDGlzX2FjdGl2YXRlZBgRIAEoCBIsCgZyZXBhaXIYEiABKAsyHC50d2luc3RvcmUudjEuUmVwYWlyRXN0aW1hdGUSGgoSbGFzdF9zY3J1Yl9zZWNvbmRzGB4gASgEEhgKEG1pc21hdGNoZWRfZGlza3MYHyADKAkSIQoZYmxvY2tlZF90cmFuc2FjdGlvbl9jb3VudBggIAEoDRIrCgdzZXJ2aWNlGDIgASgOMhoudHdpbnN0b3JlLnYxLlNlcnZpY2VTdGF0ZRIZChFsb3N0X3N0YXJ0X21pY3JvcxhGIAEoBBIXCg9sb3N0X2VuZF9taWNyb3MYRyABKAQSEQoJaG9tZV9ub2RlGFAgASgJQhEKD19oZWFsdGh5X2NvcGllc0IPCg1fZG9tYWluX2NvdW50Qg0KC19zaXRlX2NvdW50QhUKE193cml0ZV9kb21haW5fY291bnRCGwoZX3N1cnZpdmFibGVfZmFpbHVyZV9jb3VudEITChFfZGVncmFkZWRfc2Vjb25kcyKrBAoKRGlza1N0YXR1cxIMCgRuYW1lGAEgASgJEgwKBG5vZGUYAiABKAkSDAoEc2l0ZRgDIAEoCRISCgpkaXNrX2dyb3VwGAQgASgJEisKBXN0YXRlGAUgASgOMhwudHdpbnN0b3JlLnYxLkNvbXBvbmVudFN0YXRlEg4KBnJlYXNvbhgGIAEoCRIXCgp1c2VkX2J5dGVzGAcgASgESACIAQESGwoOY2FwYWNpdHlfYnl0ZXMYCCABKARIAYgBARIcCg9zeW5jX2xhdGVuY3lfdXMYCSABKA1IAogBARIVCg1yZXBsaWNhX2NvdW50GAogASgNEhoKEm93bmVkX3ZvbHVtZV9jb3VudBgLIAEoDRITCgtpc19kcmFpbmluZxgMIAEoCBIlChhsYXN0X3ZlcmlmaWNhdGlvbl9taWNyb3MYFCABKARIA4gBARIeChFxdWFyYW50aW5lZF9ieXRlcxgVIAEoBEgEiAEBEg8KB3ZvbHVtZXMYMiADKA0SDgoGYWN0aW9uGDMgASgJEhMKC2NvbW1pdF9sb2dzGFAgAygNEiAKGGNvbW1pdF9sb2dfcmVwbGljYV9jb3VudBhRIAEoDUINCgtfdXNlZF9ieXRlc0IRCg9fY2FwYWNpdHlfYnl0ZXNCEgoQX3N5bmNfbGF0ZW5jeV91c0IbChlfbGFzdF92ZXJpZmljYXRpb25fbWljcm9zQhQKEl9xdWFyYW50aW5lZF9ieXRlcyKCAgoKTm9kZVN0YXR1cxIMCgRuYW1lGAEgASgJEgwKBHNpdGUYAiABKAkSKwoFc3RhdGUYAyABKA4yHC50d2luc3RvcmUudjEuQ29tcG9uZW50U3RhdGUSEgoKY2xpZW50X3VybBgEIAEoCRIZCgxtYXBfcmV2aXNpb24YBSABKARIAIgBARIaChJvd25lZF92b2x1bWVfY291bnQYBiABKA0SIwoWdW5yZWFjaGFibGVfbm9kZV9jb3VudBgHIAEoDUgBiAEBEg8KB3ZlcnNpb24YMiABKAlCDwoNX21hcF9yZXZpc2lvbkIZChdfdW5yZWFjaGFibGVfbm9kZV9jb3VudCJqChNNaXJyb3JpbmdTdXNwZW5zaW9uEiwKBWNhdXNlGAEgASgOMh0udHdpbnN0b3JlLnYxLlN1c3BlbnNpb25DYXVzZRIQCghldmlkZW5jZRgCIAEoCRITCgtpc19vbl90cmlhbBgDIAEoCCLeAwoKU2l0ZVN0YXR1cxIMCgRuYW1lGAEgASgJEisKBXN0YXRlGAIgASgOMhwudHdpbnN0b3JlLnYxLkNvbXBvbmVudFN0YXRlEhIKCmRpc2tfY291bnQYAyABKA0SFQoNdXBfZGlza19jb3VudBgEIAEoDRIYChBkaXNrX2dyb3VwX2NvdW50GAUgASgNEhsKE3VwX2Rpc2tfZ3JvdXBfY291bnQYBiABKA0SGgoSb3duZWRfdm9sdW1lX2NvdW50GAcgASgNEhcKCnVzZWRfYnl0ZXMYCCABKARIAIgBARIbCg5jYXBhY2l0eV9ieXRlcxgJIAEoBEgBiAEBEh0KEGhhc19yZWJ1aWxkX3Jvb20YCiABKAhIAogBARISCgppc19kcmFpbmVkGAsgASgIEhoKEnVua25vd25fZGlza19jb3VudBgyIAEoDRIaChJ0YWtlb3Zlcl9vYnN0YWNsZXMYMyADKAkSPwoUbWlycm9yaW5nX3N1c3BlbnNpb24YbiABKAsyIS50d2luc3RvcmUudjEuTWlycm9yaW5nU3VzcGVuc2lvbkINCgtfdXNlZF9ieXRlc0IRCg9fY2FwYWNpdHlfYnl0ZXNCEwoRX2hhc19yZWJ1aWxkX3Jvb20ikgEKEENvbnRyb2xsZXJTdGF0dXMSDAoEbmFtZRgBIAEoCRIMCgRzaXRlGAIgASgJEisKBXN0YXRlGAMgASgOMhwudHdpbnN0b3JlLnYxLkNvbXBvbmVudFN0YXRlEhEKCWlzX2FjdGl2ZRgEIAEoCBIPCgd2ZXJzaW9uGDIgASgJEhEKCGlzX3ZvdGVyGKoBIAEoCCJzCg1IZWFsdGhGaW5kaW5nEgwKBGNvZGUYASABKAkSJAoGaGVhbHRoGAIgASgOMhQudHdpbnN0b3JlLnYxLkhlYWx0aBIPCgdtZXNzYWdlGAMgASgJEg4KBmFjdGlvbhgyIAEoCRINCgVuYW1lcxgzIAMoCSLOAgoOQ291bnRlclNlcnZpY2USKQoFc3RhdGUYASABKA4yGi50d2luc3RvcmUudjEuU2VydmljZVN0YXRlEg8KB21lc3NhZ2UYAiABKAkSGwoTc2VydmVkX3ZvbHVtZV9jb3VudBgDIAEoDRIeChZyZWFkX29ubHlfdm9sdW1lX2NvdW50GAQgASgNEhwKFHN0b3BwZWRfdm9sdW1lX2NvdW50GAUgASgNEhwKFHVua25vd25fdm9sdW1lX2NvdW50GAYgASgNEhcKD3N1Y2NlZWRlZF9jb3VudBgHIAEoBBIVCg1yZWZ1c2VkX2NvdW50GAggASgEEhQKDGZhaWxlZF9jb3VudBgJIAEoBBIcChRyZXBvcnRpbmdfbm9kZV9jb3VudBgKIAEoDRIjChpzaG9ydF90aW1lb3V0X2ZhaWxlZF9jb3VudBiCASABKAQilAMKDVZvbHVtZVN1bW1hcnkSFAoMdm9sdW1lX2NvdW50GAEgASgNEhUKDWhlYWx0aHlfY291bnQYAiABKA0SFgoOZGVncmFkZWRfY291bnQYAyABKA0SFgoOY3JpdGljYWxfY291bnQYBCABKA0SFQoNdW5rbm93bl9jb3VudBgFIAEoDRIfChdjb3VudF9ieV9oZWFsdGh5X2NvcGllcxgGIAMoDRIYChBhd2F5X293bmVyX2NvdW50GAcgASgNEh0KFXN5bmNpbmdfcmVwbGljYV9jb3VudBgIIAEoDRIfChZsb2dfb25seV9yZXBsaWNhX2NvdW50GIIBIAEoDRIZChF1bmF2YWlsYWJsZV9jb3VudBgJIAEoDRIsCgZyZXBhaXIYCiABKAsyHC50d2luc3RvcmUudjEuUmVwYWlyRXN0aW1hdGUSFgoOc2NydWJiZWRfY291bnQYHiABKA0SHAoUb2xkZXN0X3NjcnViX3NlY29uZHMYHyABKAQSFQoNdGFyZ2V0X2NvcGllcxggIAEoDSIoChBHZXRTdGF0dXNSZXF1ZXN0EhQKDG9taXRfdm9sdW1lcxgBIAEoCCKqBgoRR2V0U3RhdHVzUmVzcG9uc2USJAoGaGVhbHRoGAEgASgOMhQudHdpbnN0b3JlLnYxLkhlYWx0aBIrCgd2b2x1bWVzGAIgAygLMhoudHdpbnN0b3JlLnYxLlZvbHVtZVN0YXR1cxItCghmaW5kaW5ncxgDIAMoCzIbLnR3aW5zdG9yZS52MS5IZWFsdGhGaW5kaW5nEiwKB3N1bW1hcnkYBCABKAsyGy50d2luc3RvcmUudjEuVm9sdW1lU3VtbWFyeRInCgVzaXRlcxgFIAMoCzIYLnR3aW5zdG9yZS52MS5TaXRlU3RhdHVzEicKBW5vZGVzGAYgAygLMhgudHdpbnN0b3JlLnYxLk5vZGVTdGF0dXMSJwoFZGlza3MYByADKAsyGC50d2luc3RvcmUudjEuRGlza1N0YXR1cxIzCgtjb250cm9sbGVycxgIIAMoCzIeLnR3aW5zdG9yZS52MS5Db250cm9sbGVyU3RhdHVzEhMKC3dpbm5lcl9zaXRlGAkgASgJEh4KEWlzX2ZhaWxvdmVyX3JlYWR5GAogASgISACIAQESFAoMbWFwX3JldmlzaW9uGAsgASgEEhIKCmNsdXN0ZXJfaWQYDCABKAkSJwoIc2V0dGluZ3MYWyADKAsyFS50d2luc3RvcmUudjEuU2V0dGluZxIvCgdiYWNrdXBzGFogAygLMh4udHdpbnN0b3JlLnYxLkNvbnRpbnVvdXNCYWNrdXASLgoIY291bnRlcnMYMiABKAsyHC50d2luc3RvcmUudjEuQ291bnRlclNlcnZpY2USMAoKbGlua19zdGF0ZRgzIAEoDjIcLnR3aW5zdG9yZS52MS5Db21wb25lbnRTdGF0ZRIaChJpc19tYXBfdW5jb25maXJtZWQYNCABKAgSLwoLY29tbWl0X2xvZ3MYUCADKAsyGi50d2luc3RvcmUudjEuVm9sdW1lU3RhdHVzEjcKEmNvbW1pdF9sb2dfc3VtbWFyeRhRIAEoCzIbLnR3aW5zdG9yZS52MS5Wb2x1bWVTdW1tYXJ5QhQKEl9pc19mYWlsb3Zlcl9yZWFkeSKFAQoFRXZlbnQSFAoMbWFwX3JldmlzaW9uGAEgASgEEhMKC3RpbWVfbWljcm9zGAIgASgEEgwKBGNvZGUYAyABKAkSDwoHbWVzc2FnZRgEIAEoCRISCgp0b2tlbl9uYW1lGAUgASgJEh4KFWVhcmxpZXN0X3N0YXJ0X21pY3JvcxiCASABKAQiUQoRTGlzdEV2ZW50c1JlcXVlc3QSFgoOYWZ0ZXJfcmV2aXNpb24YASABKAQSDQoFbGltaXQYAiABKA0SFQoNaXNfYXVkaXRfb25seRgDIAEoCCJVChJMaXN0RXZlbnRzUmVzcG9uc2USIwoGZXZlbnRzGAEgAygLMhMudHdpbnN0b3JlLnYxLkV2ZW50EhoKEmlzX21hcF91bmNvbmZpcm1lZBgyIAEoCCKQAQoOQ2hhbmdlUmVzcG9uc2USEwoLZGVzY3JpcHRpb24YASABKAkSFAoMbWFwX3JldmlzaW9uGAIgASgEEhAKCGV2aWRlbmNlGAMgAygJEhkKEWNvbmZpcm1hdGlvbl9jb2RlGAQgASgJEg8KB25vZGVfaWQYBSABKA0SFQoNZmlyc3RfZGlza19pZBgGIAEoDSJ3ChJTZXREcmFpbmluZ1JlcXVlc3QSDgoEZGlzaxgBIAEoCUgAEg4KBG5vZGUYAiABKAlIABIOCgRzaXRlGAMgASgJSAASEwoLaXNfZHJhaW5pbmcYBCABKAgSEgoKaXNfZHJ5X3J1bhgFIAEoCEIICgZ0YXJnZXQijgEKBVRva2VuEgwKBG5hbWUYASABKAkSDAoEcm9sZRgCIAEoCRIOCgZvZmZpY2UYAyABKAkSGAoQaGlnaGVzdF9wcmlvcml0eRgEIAEoCRIQCghwcmVmaXhlcxgFIAMoCRIVCg1yZWFkX3ByZWZpeGVzGAYgAygJEhYKDmV4cGlyeV9zZWNvbmRzGAcgASgEIhMKEUxpc3RUb2tlbnNSZXF1ZXN0IjkKEkxpc3RUb2tlbnNSZXNwb25zZRIjCgZ0b2tlbnMYASADKAsyEy50d2luc3RvcmUudjEuVG9rZW4iWgoSQ3JlYXRlVG9rZW5SZXF1ZXN0EiIKBXRva2VuGAEgASgLMhMudHdpbnN0b3JlLnYxLlRva2VuEgwKBGhhc2gYAiABKAwSEgoKaXNfZHJ5X3J1bhgDIAEoCCI2ChJSZXZva2VUb2tlblJlcXVlc3QSDAoEbmFtZRgBIAEoCRISCgppc19kcnlfcnVuGAIgASgIIl8KEkFkZEtleXNwYWNlUmVxdWVzdBIMCgRuYW1lGAEgASgJEhEKCWhvbWVfc2l0ZRgCIAEoCRIUCgx2b2x1bWVfY291bnQYAyABKA0SEgoKaXNfZHJ5X3J1bhgEIAEoCCLgAQoPQWRkRGlza3NSZXF1ZXN0EhIKCmNsdXN0ZXJfaWQYASABKAkSDAoEbm9kZRgCIAEoCRIMCgRzaXRlGAMgASgJEhQKDHBlZXJfYWRkcmVzcxgEIAEoCRIWCg5jbGllbnRfYWRkcmVzcxgFIAEoCRIxCgVkaXNrcxgGIAMoCzIiLnR3aW5zdG9yZS52MS5BZGREaXNrc1JlcXVlc3QuRGlzaxISCgppc19kcnlfcnVuGAcgASgIGigKBERpc2sSDAoEbmFtZRgBIAEoCRISCgpkaXNrX2dyb3VwGAIgASgJIlIKElJlbW92ZURpc2tzUmVxdWVzdBIOCgRkaXNrGAEgASgJSAASDgoEbm9kZRgCIAEoCUgAEhIKCmlzX2RyeV9ydW4YAyABKAhCCAoGdGFyZ2V0IjYKElJlcGxhY2VEaXNrUmVxdWVzdBIMCgRkaXNrGAEgASgJEhIKCmlzX2RyeV9ydW4YAiABKAgibwoTU2V0U3VzcGVuZGVkUmVxdWVzdBIMCgRub2RlGAEgASgJEgwKBHNpdGUYbiABKAkSFAoMaXNfc3VzcGVuZGVkGAIgASgIEhIKCnNraXBfdHJpYWwYbyABKAgSEgoKaXNfZHJ5X3J1bhgDIAEoCCKsAQoUQWRkQ29udHJvbGxlclJlcXVlc3QSEgoKY2x1c3Rlcl9pZBgBIAEoCRIKCgJpZBgCIAEoDRIMCgRuYW1lGAMgASgJEgwKBHNpdGUYBCABKAkSFAoMcGVlcl9hZGRyZXNzGAUgASgJEhkKEWV0Y2RfcGVlcl9hZGRyZXNzGAYgASgJEhMKC3ByZWRlY2Vzc29yGAcgASgJEhIKCmlzX2RyeV9ydW4YCCABKAgiOwoXUmVtb3ZlQ29udHJvbGxlclJlcXVlc3QSDAoEbmFtZRgBIAEoCRISCgppc19kcnlfcnVuGAIgASgIIk0KFlNldFF1b3J1bVBpbm5lZFJlcXVlc3QSDAoEc2l0ZRgBIAEoCRIRCglpc19waW5uZWQYAiABKAgSEgoKaXNfZHJ5X3J1bhgDIAEoCCJSChJEZWNsYXJlTG9zdFJlcXVlc3QSDQoFbmFtZXMYASADKAkSGQoRY29uZmlybWF0aW9uX2NvZGUYAiABKAkSEgoKaXNfZHJ5X3J1bhgDIAEoCCJhChFBY2NlcHRMb3NzUmVxdWVzdBIPCgd2b2x1bWVzGAEgAygNEgwKBGRpc2sYAiABKAkSGQoRY29uZmlybWF0aW9uX2NvZGUYAyABKAkSEgoKaXNfZHJ5X3J1bhgEIAEoCCpVCgZIZWFsdGgSEgoOSEVBTFRIX1VOS05PV04QABINCglIRUFMVEhfT0sQARITCg9IRUFMVEhfREVHUkFERUQQAhITCg9IRUFMVEhfQ1JJVElDQUwQAyp4CgxSZXBsaWNhU3RhdGUSGQoVUkVQTElDQV9TVEFURV9VTktOT1dOEAASGQoVUkVQTElDQV9TVEFURV9JTl9TWU5DEAESGQoVUkVQTElDQV9TVEFURV9TWU5DSU5HEAISFwoTUkVQTElDQV9TVEFURV9TVEFMRRADKnkKDFNlcnZpY2VTdGF0ZRIZChVTRVJWSUNFX1NUQVRFX1VOS05PV04QABIYChRTRVJWSUNFX1NUQVRFX1NFUlZFRBABEhkKFVNFUlZJQ0VfU1RBVEVfUEFSVElBTBACEhkKFVNFUlZJQ0VfU1RBVEVfU1RPUFBFRBADKpkBCg5Db21wb25lbnRTdGF0ZRIbChdDT01QT05FTlRfU1RBVEVfVU5LTk9XThAAEhYKEkNPTVBPTkVOVF9TVEFURV9VUBABEhgKFENPTVBPTkVOVF9TVEFURV9ET1dOEAISGgoWQ09NUE9ORU5UX1NUQVRFX0ZBSUxFRBADEhwKGENPTVBPTkVOVF9TVEFURV9JTVBBSVJFRBAEKqcBCg9TdXNwZW5zaW9uQ2F1c2USIAocU1VTUEVOU0lPTl9DQVVTRV9VTlNQRUNJRklFRBAAEh0KGVNVU1BFTlNJT05fQ0FVU0VfT1BFUkFUT1IQARIcChhTVVNQRU5TSU9OX0NBVVNFX1NUT1JBR0UQAhIZChVTVVNQRU5TSU9OX0NBVVNFX0xJTksQAxIaChZTVVNQRU5TSU9OX0NBVVNFX05PREVTEAQy0A4KDEFkbWluU2VydmljZRJMCglHZXRTdGF0dXMSHi50d2luc3RvcmUudjEuR2V0U3RhdHVzUmVxdWVzdBofLnR3aW5zdG9yZS52MS5HZXRTdGF0dXNSZXNwb25zZRJPCgpMaXN0RXZlbnRzEh8udHdpbnN0b3JlLnYxLkxpc3RFdmVudHNSZXF1ZXN0GiAudHdpbnN0b3JlLnYxLkxpc3RFdmVudHNSZXNwb25zZRJPCgpMaXN0VG9rZW5zEh8udHdpbnN0b3JlLnYxLkxpc3RUb2tlbnNSZXF1ZXN0GiAudHdpbnN0b3JlLnYxLkxpc3RUb2tlbnNSZXNwb25zZRJVCgxMaXN0UmVzdG9yZXMSIS50d2luc3RvcmUudjEuTGlzdFJlc3RvcmVzUmVxdWVzdBoiLnR3aW5zdG9yZS52MS5MaXN0UmVzdG9yZXNSZXNwb25zZRJNCgtTZXREcmFpbmluZxIgLnR3aW5zdG9yZS52MS5TZXREcmFpbmluZ1JlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2USTQoLU2V0U2V0dGluZ3MSIC50d2luc3RvcmUudjEuU2V0U2V0dGluZ3NSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlEk0KC0NyZWF0ZVRva2VuEiAudHdpbnN0b3JlLnYxLkNyZWF0ZVRva2VuUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJNCgtSZXZva2VUb2tlbhIgLnR3aW5zdG9yZS52MS5SZXZva2VUb2tlblJlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2USTwoMQmVnaW5SZXN0b3JlEiEudHdpbnN0b3JlLnYxLkJlZ2luUmVzdG9yZVJlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2USUQoNRmluaXNoUmVzdG9yZRIiLnR3aW5zdG9yZS52MS5GaW5pc2hSZXN0b3JlUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJPCgxSZXBvcnRCYWNrdXASIS50d2luc3RvcmUudjEuUmVwb3J0QmFja3VwUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJPCgxGb3JnZXRCYWNrdXASIS50d2luc3RvcmUudjEuRm9yZ2V0QmFja3VwUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJRCg1BdWRpdFRyYW5zZmVyEiIudHdpbnN0b3JlLnYxLkF1ZGl0VHJhbnNmZXJSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlEk0KC0FkZEtleXNwYWNlEiAudHdpbnN0b3JlLnYxLkFkZEtleXNwYWNlUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJHCghBZGREaXNrcxIdLnR3aW5zdG9yZS52MS5BZGREaXNrc1JlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2USTQoLUmVtb3ZlRGlza3MSIC50d2luc3RvcmUudjEuUmVtb3ZlRGlza3NSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlEk0KC1JlcGxhY2VEaXNrEiAudHdpbnN0b3JlLnYxLlJlcGxhY2VEaXNrUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJPCgxTZXRTdXNwZW5kZWQSIS50d2luc3RvcmUudjEuU2V0U3VzcGVuZGVkUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJRCg1BZGRDb250cm9sbGVyEiIudHdpbnN0b3JlLnYxLkFkZENvbnRyb2xsZXJSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlElcKEFJlbW92ZUNvbnRyb2xsZXISJS50d2luc3RvcmUudjEuUmVtb3ZlQ29udHJvbGxlclJlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2USVQoPU2V0UXVvcnVtUGlubmVkEiQudHdpbnN0b3JlLnYxLlNldFF1b3J1bVBpbm5lZFJlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2USTQoLRGVjbGFyZUxvc3QSIC50d2luc3RvcmUudjEuRGVjbGFyZUxvc3RSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlEksKCkFjY2VwdExvc3MSHy50d2luc3RvcmUudjEuQWNjZXB0TG9zc1JlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2VCNgoMdHdpbnN0b3JlLnYxQgpBZG1pblByb3RvUAFaGHR3aW5zdG9yZS92MTt0d2luc3RvcmV2MWIGcHJvdG8z", [file_twinstore_v1_restore, file_twinstore_v1_settings]);
+  fileDesc("Chh0d2luc3RvcmUvdjEvYWRtaW4ucHJvdG8SDHR3aW5zdG9yZS52MSJECg5SZXBhaXJFc3RpbWF0ZRIXCg9yZW1haW5pbmdfYnl0ZXMYASABKAQSGQoRcmVtYWluaW5nX3NlY29uZHMYAiABKAQirQEKDVJlcGxpY2FTdGF0dXMSDAoEZGlzaxgBIAEoCRIMCgRzaXRlGAIgASgJEhIKCmRpc2tfZ3JvdXAYAyABKAkSKQoFc3RhdGUYBCABKA4yGi50d2luc3RvcmUudjEuUmVwbGljYVN0YXRlEhMKC2lzX2xvZ19vbmx5GAUgASgIEiwKBnJlcGFpchgGIAEoCzIcLnR3aW5zdG9yZS52MS5SZXBhaXJFc3RpbWF0ZSLqBgoMVm9sdW1lU3RhdHVzEgoKAmlkGAEgASgNEhAKCGtleXNwYWNlGAIgASgJEg0KBWVwb2NoGAMgASgEEhIKCm93bmVyX3NpdGUYBCABKAkSGwoOaGVhbHRoeV9jb3BpZXMYBSABKA1IAIgBARIVCg10YXJnZXRfY29waWVzGAYgASgNEi0KCHJlcGxpY2FzGAcgAygLMhsudHdpbnN0b3JlLnYxLlJlcGxpY2FTdGF0dXMSEgoKb3duZXJfZGlzaxgIIAEoCRIkCgZoZWFsdGgYCSABKA4yFC50d2luc3RvcmUudjEuSGVhbHRoEhkKDGRvbWFpbl9jb3VudBgKIAEoDUgBiAEBEhcKCnNpdGVfY291bnQYCyABKA1IAogBARIfChJ3cml0ZV9kb21haW5fY291bnQYDCABKA1IA4gBARIlChhzdXJ2aXZhYmxlX2ZhaWx1cmVfY291bnQYDSABKA1IBIgBARIdChBkZWdyYWRlZF9zZWNvbmRzGA4gASgESAWIAQESFQoNYXdhaXRlZF9kaXNrcxgPIAMoCRIVCg1pc19vd25lcl9ob21lGBAgASgIEhQKDGlzX2FjdGl2YXRlZBgRIAEoCBIsCgZyZXBhaXIYEiABKAsyHC50d2luc3RvcmUudjEuUmVwYWlyRXN0aW1hdGUSGgoSbGFzdF9zY3J1Yl9zZWNvbmRzGB4gASgEEhgKEG1pc21hdGNoZWRfZGlza3MYHyADKAkSIQoZYmxvY2tlZF90cmFuc2FjdGlvbl9jb3VudBggIAEoDRIrCgdzZXJ2aWNlGDIgASgOMhoudHdpbnN0b3JlLnYxLlNlcnZpY2VTdGF0ZRIZChFsb3N0X3N0YXJ0X21pY3JvcxhGIAEoBBIXCg9sb3N0X2VuZF9taWNyb3MYRyABKAQSEQoJaG9tZV9ub2RlGFAgASgJEhcKCnNpemVfYnl0ZXMYUSABKARIBogBAUIRCg9faGVhbHRoeV9jb3BpZXNCDwoNX2RvbWFpbl9jb3VudEINCgtfc2l0ZV9jb3VudEIVChNfd3JpdGVfZG9tYWluX2NvdW50QhsKGV9zdXJ2aXZhYmxlX2ZhaWx1cmVfY291bnRCEwoRX2RlZ3JhZGVkX3NlY29uZHNCDQoLX3NpemVfYnl0ZXMikAEKDktleXNwYWNlU3RhdHVzEgwKBG5hbWUYASABKAkSFAoMdm9sdW1lX2NvdW50GAIgASgNEhcKCnNpemVfYnl0ZXMYAyABKARIAIgBARIdChBtYXhfdm9sdW1lX2J5dGVzGAQgASgESAGIAQFCDQoLX3NpemVfYnl0ZXNCEwoRX21heF92b2x1bWVfYnl0ZXMiqwQKCkRpc2tTdGF0dXMSDAoEbmFtZRgBIAEoCRIMCgRub2RlGAIgASgJEgwKBHNpdGUYAyABKAkSEgoKZGlza19ncm91cBgEIAEoCRIrCgVzdGF0ZRgFIAEoDjIcLnR3aW5zdG9yZS52MS5Db21wb25lbnRTdGF0ZRIOCgZyZWFzb24YBiABKAkSFwoKdXNlZF9ieXRlcxgHIAEoBEgAiAEBEhsKDmNhcGFjaXR5X2J5dGVzGAggASgESAGIAQESHAoPc3luY19sYXRlbmN5X3VzGAkgASgNSAKIAQESFQoNcmVwbGljYV9jb3VudBgKIAEoDRIaChJvd25lZF92b2x1bWVfY291bnQYCyABKA0SEwoLaXNfZHJhaW5pbmcYDCABKAgSJQoYbGFzdF92ZXJpZmljYXRpb25fbWljcm9zGBQgASgESAOIAQESHgoRcXVhcmFudGluZWRfYnl0ZXMYFSABKARIBIgBARIPCgd2b2x1bWVzGDIgAygNEg4KBmFjdGlvbhgzIAEoCRITCgtjb21taXRfbG9ncxhQIAMoDRIgChhjb21taXRfbG9nX3JlcGxpY2FfY291bnQYUSABKA1CDQoLX3VzZWRfYnl0ZXNCEQoPX2NhcGFjaXR5X2J5dGVzQhIKEF9zeW5jX2xhdGVuY3lfdXNCGwoZX2xhc3RfdmVyaWZpY2F0aW9uX21pY3Jvc0IUChJfcXVhcmFudGluZWRfYnl0ZXMinQIKCk5vZGVTdGF0dXMSDAoEbmFtZRgBIAEoCRIMCgRzaXRlGAIgASgJEisKBXN0YXRlGAMgASgOMhwudHdpbnN0b3JlLnYxLkNvbXBvbmVudFN0YXRlEhIKCmNsaWVudF91cmwYBCABKAkSGQoMbWFwX3JldmlzaW9uGAUgASgESACIAQESGgoSb3duZWRfdm9sdW1lX2NvdW50GAYgASgNEiMKFnVucmVhY2hhYmxlX25vZGVfY291bnQYByABKA1IAYgBARIPCgd2ZXJzaW9uGDIgASgJEhkKEW1heF9mZWF0dXJlX2xldmVsGDMgASgNQg8KDV9tYXBfcmV2aXNpb25CGQoXX3VucmVhY2hhYmxlX25vZGVfY291bnQiagoTTWlycm9yaW5nU3VzcGVuc2lvbhIsCgVjYXVzZRgBIAEoDjIdLnR3aW5zdG9yZS52MS5TdXNwZW5zaW9uQ2F1c2USEAoIZXZpZGVuY2UYAiABKAkSEwoLaXNfb25fdHJpYWwYAyABKAgi3gMKClNpdGVTdGF0dXMSDAoEbmFtZRgBIAEoCRIrCgVzdGF0ZRgCIAEoDjIcLnR3aW5zdG9yZS52MS5Db21wb25lbnRTdGF0ZRISCgpkaXNrX2NvdW50GAMgASgNEhUKDXVwX2Rpc2tfY291bnQYBCABKA0SGAoQZGlza19ncm91cF9jb3VudBgFIAEoDRIbChN1cF9kaXNrX2dyb3VwX2NvdW50GAYgASgNEhoKEm93bmVkX3ZvbHVtZV9jb3VudBgHIAEoDRIXCgp1c2VkX2J5dGVzGAggASgESACIAQESGwoOY2FwYWNpdHlfYnl0ZXMYCSABKARIAYgBARIdChBoYXNfcmVidWlsZF9yb29tGAogASgISAKIAQESEgoKaXNfZHJhaW5lZBgLIAEoCBIaChJ1bmtub3duX2Rpc2tfY291bnQYMiABKA0SGgoSdGFrZW92ZXJfb2JzdGFjbGVzGDMgAygJEj8KFG1pcnJvcmluZ19zdXNwZW5zaW9uGG4gASgLMiEudHdpbnN0b3JlLnYxLk1pcnJvcmluZ1N1c3BlbnNpb25CDQoLX3VzZWRfYnl0ZXNCEQoPX2NhcGFjaXR5X2J5dGVzQhMKEV9oYXNfcmVidWlsZF9yb29tIq0BChBDb250cm9sbGVyU3RhdHVzEgwKBG5hbWUYASABKAkSDAoEc2l0ZRgCIAEoCRIrCgVzdGF0ZRgDIAEoDjIcLnR3aW5zdG9yZS52MS5Db21wb25lbnRTdGF0ZRIRCglpc19hY3RpdmUYBCABKAgSDwoHdmVyc2lvbhgyIAEoCRIZChFtYXhfZmVhdHVyZV9sZXZlbBgzIAEoDRIRCghpc192b3RlchiqASABKAgicwoNSGVhbHRoRmluZGluZxIMCgRjb2RlGAEgASgJEiQKBmhlYWx0aBgCIAEoDjIULnR3aW5zdG9yZS52MS5IZWFsdGgSDwoHbWVzc2FnZRgDIAEoCRIOCgZhY3Rpb24YMiABKAkSDQoFbmFtZXMYMyADKAkizgIKDkNvdW50ZXJTZXJ2aWNlEikKBXN0YXRlGAEgASgOMhoudHdpbnN0b3JlLnYxLlNlcnZpY2VTdGF0ZRIPCgdtZXNzYWdlGAIgASgJEhsKE3NlcnZlZF92b2x1bWVfY291bnQYAyABKA0SHgoWcmVhZF9vbmx5X3ZvbHVtZV9jb3VudBgEIAEoDRIcChRzdG9wcGVkX3ZvbHVtZV9jb3VudBgFIAEoDRIcChR1bmtub3duX3ZvbHVtZV9jb3VudBgGIAEoDRIXCg9zdWNjZWVkZWRfY291bnQYByABKAQSFQoNcmVmdXNlZF9jb3VudBgIIAEoBBIUCgxmYWlsZWRfY291bnQYCSABKAQSHAoUcmVwb3J0aW5nX25vZGVfY291bnQYCiABKA0SIwoac2hvcnRfdGltZW91dF9mYWlsZWRfY291bnQYggEgASgEIpQDCg1Wb2x1bWVTdW1tYXJ5EhQKDHZvbHVtZV9jb3VudBgBIAEoDRIVCg1oZWFsdGh5X2NvdW50GAIgASgNEhYKDmRlZ3JhZGVkX2NvdW50GAMgASgNEhYKDmNyaXRpY2FsX2NvdW50GAQgASgNEhUKDXVua25vd25fY291bnQYBSABKA0SHwoXY291bnRfYnlfaGVhbHRoeV9jb3BpZXMYBiADKA0SGAoQYXdheV9vd25lcl9jb3VudBgHIAEoDRIdChVzeW5jaW5nX3JlcGxpY2FfY291bnQYCCABKA0SHwoWbG9nX29ubHlfcmVwbGljYV9jb3VudBiCASABKA0SGQoRdW5hdmFpbGFibGVfY291bnQYCSABKA0SLAoGcmVwYWlyGAogASgLMhwudHdpbnN0b3JlLnYxLlJlcGFpckVzdGltYXRlEhYKDnNjcnViYmVkX2NvdW50GB4gASgNEhwKFG9sZGVzdF9zY3J1Yl9zZWNvbmRzGB8gASgEEhUKDXRhcmdldF9jb3BpZXMYICABKA0iKAoQR2V0U3RhdHVzUmVxdWVzdBIUCgxvbWl0X3ZvbHVtZXMYASABKAgi8gYKEUdldFN0YXR1c1Jlc3BvbnNlEiQKBmhlYWx0aBgBIAEoDjIULnR3aW5zdG9yZS52MS5IZWFsdGgSKwoHdm9sdW1lcxgCIAMoCzIaLnR3aW5zdG9yZS52MS5Wb2x1bWVTdGF0dXMSLQoIZmluZGluZ3MYAyADKAsyGy50d2luc3RvcmUudjEuSGVhbHRoRmluZGluZxIsCgdzdW1tYXJ5GAQgASgLMhsudHdpbnN0b3JlLnYxLlZvbHVtZVN1bW1hcnkSJwoFc2l0ZXMYBSADKAsyGC50d2luc3RvcmUudjEuU2l0ZVN0YXR1cxInCgVub2RlcxgGIAMoCzIYLnR3aW5zdG9yZS52MS5Ob2RlU3RhdHVzEicKBWRpc2tzGAcgAygLMhgudHdpbnN0b3JlLnYxLkRpc2tTdGF0dXMSMwoLY29udHJvbGxlcnMYCCADKAsyHi50d2luc3RvcmUudjEuQ29udHJvbGxlclN0YXR1cxITCgt3aW5uZXJfc2l0ZRgJIAEoCRIeChFpc19mYWlsb3Zlcl9yZWFkeRgKIAEoCEgAiAEBEhQKDG1hcF9yZXZpc2lvbhgLIAEoBBISCgpjbHVzdGVyX2lkGAwgASgJEicKCHNldHRpbmdzGFsgAygLMhUudHdpbnN0b3JlLnYxLlNldHRpbmcSLwoHYmFja3VwcxhaIAMoCzIeLnR3aW5zdG9yZS52MS5Db250aW51b3VzQmFja3VwEi4KCGNvdW50ZXJzGDIgASgLMhwudHdpbnN0b3JlLnYxLkNvdW50ZXJTZXJ2aWNlEjAKCmxpbmtfc3RhdGUYMyABKA4yHC50d2luc3RvcmUudjEuQ29tcG9uZW50U3RhdGUSGgoSaXNfbWFwX3VuY29uZmlybWVkGDQgASgIEi8KC2NvbW1pdF9sb2dzGFAgAygLMhoudHdpbnN0b3JlLnYxLlZvbHVtZVN0YXR1cxI3ChJjb21taXRfbG9nX3N1bW1hcnkYUSABKAsyGy50d2luc3RvcmUudjEuVm9sdW1lU3VtbWFyeRIVCg1mZWF0dXJlX2xldmVsGDUgASgNEi8KCWtleXNwYWNlcxg2IAMoCzIcLnR3aW5zdG9yZS52MS5LZXlzcGFjZVN0YXR1c0IUChJfaXNfZmFpbG92ZXJfcmVhZHkihQEKBUV2ZW50EhQKDG1hcF9yZXZpc2lvbhgBIAEoBBITCgt0aW1lX21pY3JvcxgCIAEoBBIMCgRjb2RlGAMgASgJEg8KB21lc3NhZ2UYBCABKAkSEgoKdG9rZW5fbmFtZRgFIAEoCRIeChVlYXJsaWVzdF9zdGFydF9taWNyb3MYggEgASgEIlEKEUxpc3RFdmVudHNSZXF1ZXN0EhYKDmFmdGVyX3JldmlzaW9uGAEgASgEEg0KBWxpbWl0GAIgASgNEhUKDWlzX2F1ZGl0X29ubHkYAyABKAgiVQoSTGlzdEV2ZW50c1Jlc3BvbnNlEiMKBmV2ZW50cxgBIAMoCzITLnR3aW5zdG9yZS52MS5FdmVudBIaChJpc19tYXBfdW5jb25maXJtZWQYMiABKAgikAEKDkNoYW5nZVJlc3BvbnNlEhMKC2Rlc2NyaXB0aW9uGAEgASgJEhQKDG1hcF9yZXZpc2lvbhgCIAEoBBIQCghldmlkZW5jZRgDIAMoCRIZChFjb25maXJtYXRpb25fY29kZRgEIAEoCRIPCgdub2RlX2lkGAUgASgNEhUKDWZpcnN0X2Rpc2tfaWQYBiABKA0idwoSU2V0RHJhaW5pbmdSZXF1ZXN0Eg4KBGRpc2sYASABKAlIABIOCgRub2RlGAIgASgJSAASDgoEc2l0ZRgDIAEoCUgAEhMKC2lzX2RyYWluaW5nGAQgASgIEhIKCmlzX2RyeV9ydW4YBSABKAhCCAoGdGFyZ2V0IiwKFkZpbmFsaXplVXBncmFkZVJlcXVlc3QSEgoKaXNfZHJ5X3J1bhgBIAEoCCKOAQoFVG9rZW4SDAoEbmFtZRgBIAEoCRIMCgRyb2xlGAIgASgJEg4KBm9mZmljZRgDIAEoCRIYChBoaWdoZXN0X3ByaW9yaXR5GAQgASgJEhAKCHByZWZpeGVzGAUgAygJEhUKDXJlYWRfcHJlZml4ZXMYBiADKAkSFgoOZXhwaXJ5X3NlY29uZHMYByABKAQiEwoRTGlzdFRva2Vuc1JlcXVlc3QiOQoSTGlzdFRva2Vuc1Jlc3BvbnNlEiMKBnRva2VucxgBIAMoCzITLnR3aW5zdG9yZS52MS5Ub2tlbiJaChJDcmVhdGVUb2tlblJlcXVlc3QSIgoFdG9rZW4YASABKAsyEy50d2luc3RvcmUudjEuVG9rZW4SDAoEaGFzaBgCIAEoDBISCgppc19kcnlfcnVuGAMgASgIIjYKElJldm9rZVRva2VuUmVxdWVzdBIMCgRuYW1lGAEgASgJEhIKCmlzX2RyeV9ydW4YAiABKAgiXwoSQWRkS2V5c3BhY2VSZXF1ZXN0EgwKBG5hbWUYASABKAkSEQoJaG9tZV9zaXRlGAIgASgJEhQKDHZvbHVtZV9jb3VudBgDIAEoDRISCgppc19kcnlfcnVuGAQgASgIIuABCg9BZGREaXNrc1JlcXVlc3QSEgoKY2x1c3Rlcl9pZBgBIAEoCRIMCgRub2RlGAIgASgJEgwKBHNpdGUYAyABKAkSFAoMcGVlcl9hZGRyZXNzGAQgASgJEhYKDmNsaWVudF9hZGRyZXNzGAUgASgJEjEKBWRpc2tzGAYgAygLMiIudHdpbnN0b3JlLnYxLkFkZERpc2tzUmVxdWVzdC5EaXNrEhIKCmlzX2RyeV9ydW4YByABKAgaKAoERGlzaxIMCgRuYW1lGAEgASgJEhIKCmRpc2tfZ3JvdXAYAiABKAkiUgoSUmVtb3ZlRGlza3NSZXF1ZXN0Eg4KBGRpc2sYASABKAlIABIOCgRub2RlGAIgASgJSAASEgoKaXNfZHJ5X3J1bhgDIAEoCEIICgZ0YXJnZXQiNgoSUmVwbGFjZURpc2tSZXF1ZXN0EgwKBGRpc2sYASABKAkSEgoKaXNfZHJ5X3J1bhgCIAEoCCJvChNTZXRTdXNwZW5kZWRSZXF1ZXN0EgwKBG5vZGUYASABKAkSDAoEc2l0ZRhuIAEoCRIUCgxpc19zdXNwZW5kZWQYAiABKAgSEgoKc2tpcF90cmlhbBhvIAEoCBISCgppc19kcnlfcnVuGAMgASgIIqwBChRBZGRDb250cm9sbGVyUmVxdWVzdBISCgpjbHVzdGVyX2lkGAEgASgJEgoKAmlkGAIgASgNEgwKBG5hbWUYAyABKAkSDAoEc2l0ZRgEIAEoCRIUCgxwZWVyX2FkZHJlc3MYBSABKAkSGQoRZXRjZF9wZWVyX2FkZHJlc3MYBiABKAkSEwoLcHJlZGVjZXNzb3IYByABKAkSEgoKaXNfZHJ5X3J1bhgIIAEoCCI7ChdSZW1vdmVDb250cm9sbGVyUmVxdWVzdBIMCgRuYW1lGAEgASgJEhIKCmlzX2RyeV9ydW4YAiABKAgiTQoWU2V0UXVvcnVtUGlubmVkUmVxdWVzdBIMCgRzaXRlGAEgASgJEhEKCWlzX3Bpbm5lZBgCIAEoCBISCgppc19kcnlfcnVuGAMgASgIIlIKEkRlY2xhcmVMb3N0UmVxdWVzdBINCgVuYW1lcxgBIAMoCRIZChFjb25maXJtYXRpb25fY29kZRgCIAEoCRISCgppc19kcnlfcnVuGAMgASgIImEKEUFjY2VwdExvc3NSZXF1ZXN0Eg8KB3ZvbHVtZXMYASADKA0SDAoEZGlzaxgCIAEoCRIZChFjb25maXJtYXRpb25fY29kZRgDIAEoCRISCgppc19kcnlfcnVuGAQgASgIKlUKBkhlYWx0aBISCg5IRUFMVEhfVU5LTk9XThAAEg0KCUhFQUxUSF9PSxABEhMKD0hFQUxUSF9ERUdSQURFRBACEhMKD0hFQUxUSF9DUklUSUNBTBADKngKDFJlcGxpY2FTdGF0ZRIZChVSRVBMSUNBX1NUQVRFX1VOS05PV04QABIZChVSRVBMSUNBX1NUQVRFX0lOX1NZTkMQARIZChVSRVBMSUNBX1NUQVRFX1NZTkNJTkcQAhIXChNSRVBMSUNBX1NUQVRFX1NUQUxFEAMqeQoMU2VydmljZVN0YXRlEhkKFVNFUlZJQ0VfU1RBVEVfVU5LTk9XThAAEhgKFFNFUlZJQ0VfU1RBVEVfU0VSVkVEEAESGQoVU0VSVklDRV9TVEFURV9QQVJUSUFMEAISGQoVU0VSVklDRV9TVEFURV9TVE9QUEVEEAMqmQEKDkNvbXBvbmVudFN0YXRlEhsKF0NPTVBPTkVOVF9TVEFURV9VTktOT1dOEAASFgoSQ09NUE9ORU5UX1NUQVRFX1VQEAESGAoUQ09NUE9ORU5UX1NUQVRFX0RPV04QAhIaChZDT01QT05FTlRfU1RBVEVfRkFJTEVEEAMSHAoYQ09NUE9ORU5UX1NUQVRFX0lNUEFJUkVEEAQqpwEKD1N1c3BlbnNpb25DYXVzZRIgChxTVVNQRU5TSU9OX0NBVVNFX1VOU1BFQ0lGSUVEEAASHQoZU1VTUEVOU0lPTl9DQVVTRV9PUEVSQVRPUhABEhwKGFNVU1BFTlNJT05fQ0FVU0VfU1RPUkFHRRACEhkKFVNVU1BFTlNJT05fQ0FVU0VfTElOSxADEhoKFlNVU1BFTlNJT05fQ0FVU0VfTk9ERVMQBDKnDwoMQWRtaW5TZXJ2aWNlEkwKCUdldFN0YXR1cxIeLnR3aW5zdG9yZS52MS5HZXRTdGF0dXNSZXF1ZXN0Gh8udHdpbnN0b3JlLnYxLkdldFN0YXR1c1Jlc3BvbnNlEk8KCkxpc3RFdmVudHMSHy50d2luc3RvcmUudjEuTGlzdEV2ZW50c1JlcXVlc3QaIC50d2luc3RvcmUudjEuTGlzdEV2ZW50c1Jlc3BvbnNlEk8KCkxpc3RUb2tlbnMSHy50d2luc3RvcmUudjEuTGlzdFRva2Vuc1JlcXVlc3QaIC50d2luc3RvcmUudjEuTGlzdFRva2Vuc1Jlc3BvbnNlElUKDExpc3RSZXN0b3JlcxIhLnR3aW5zdG9yZS52MS5MaXN0UmVzdG9yZXNSZXF1ZXN0GiIudHdpbnN0b3JlLnYxLkxpc3RSZXN0b3Jlc1Jlc3BvbnNlEk0KC1NldERyYWluaW5nEiAudHdpbnN0b3JlLnYxLlNldERyYWluaW5nUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJNCgtTZXRTZXR0aW5ncxIgLnR3aW5zdG9yZS52MS5TZXRTZXR0aW5nc1JlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2USVQoPRmluYWxpemVVcGdyYWRlEiQudHdpbnN0b3JlLnYxLkZpbmFsaXplVXBncmFkZVJlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2USTQoLQ3JlYXRlVG9rZW4SIC50d2luc3RvcmUudjEuQ3JlYXRlVG9rZW5SZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlEk0KC1Jldm9rZVRva2VuEiAudHdpbnN0b3JlLnYxLlJldm9rZVRva2VuUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJPCgxCZWdpblJlc3RvcmUSIS50d2luc3RvcmUudjEuQmVnaW5SZXN0b3JlUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJRCg1GaW5pc2hSZXN0b3JlEiIudHdpbnN0b3JlLnYxLkZpbmlzaFJlc3RvcmVSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlEk8KDFJlcG9ydEJhY2t1cBIhLnR3aW5zdG9yZS52MS5SZXBvcnRCYWNrdXBSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlEk8KDEZvcmdldEJhY2t1cBIhLnR3aW5zdG9yZS52MS5Gb3JnZXRCYWNrdXBSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlElEKDUF1ZGl0VHJhbnNmZXISIi50d2luc3RvcmUudjEuQXVkaXRUcmFuc2ZlclJlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2USTQoLQWRkS2V5c3BhY2USIC50d2luc3RvcmUudjEuQWRkS2V5c3BhY2VSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlEkcKCEFkZERpc2tzEh0udHdpbnN0b3JlLnYxLkFkZERpc2tzUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJNCgtSZW1vdmVEaXNrcxIgLnR3aW5zdG9yZS52MS5SZW1vdmVEaXNrc1JlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2USTQoLUmVwbGFjZURpc2sSIC50d2luc3RvcmUudjEuUmVwbGFjZURpc2tSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlEk8KDFNldFN1c3BlbmRlZBIhLnR3aW5zdG9yZS52MS5TZXRTdXNwZW5kZWRSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNoYW5nZVJlc3BvbnNlElEKDUFkZENvbnRyb2xsZXISIi50d2luc3RvcmUudjEuQWRkQ29udHJvbGxlclJlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2USVwoQUmVtb3ZlQ29udHJvbGxlchIlLnR3aW5zdG9yZS52MS5SZW1vdmVDb250cm9sbGVyUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJVCg9TZXRRdW9ydW1QaW5uZWQSJC50d2luc3RvcmUudjEuU2V0UXVvcnVtUGlubmVkUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZRJNCgtEZWNsYXJlTG9zdBIgLnR3aW5zdG9yZS52MS5EZWNsYXJlTG9zdFJlcXVlc3QaHC50d2luc3RvcmUudjEuQ2hhbmdlUmVzcG9uc2USSwoKQWNjZXB0TG9zcxIfLnR3aW5zdG9yZS52MS5BY2NlcHRMb3NzUmVxdWVzdBocLnR3aW5zdG9yZS52MS5DaGFuZ2VSZXNwb25zZUI2Cgx0d2luc3RvcmUudjFCCkFkbWluUHJvdG9QAVoYdHdpbnN0b3JlL3YxO3R3aW5zdG9yZXYxYgZwcm90bzM", [file_twinstore_v1_restore, file_twinstore_v1_settings]);
 
 /**
  * @generated from message twinstore.v1.RepairEstimate
@@ -246,6 +246,13 @@ export type VolumeStatus = Message<"twinstore.v1.VolumeStatus"> & {
    * @generated from field: string home_node = 80;
    */
   homeNode: string;
+
+  /**
+   * Of one copy on disk, measured about once a minute. Absent while no in-sync copy has been measured.
+   *
+   * @generated from field: optional uint64 size_bytes = 81;
+   */
+  sizeBytes?: bigint;
 };
 
 /**
@@ -254,6 +261,40 @@ export type VolumeStatus = Message<"twinstore.v1.VolumeStatus"> & {
  */
 export const VolumeStatusSchema: GenMessage<VolumeStatus> = /*@__PURE__*/
   messageDesc(file_twinstore_v1_admin, 2);
+
+/**
+ * @generated from message twinstore.v1.KeyspaceStatus
+ */
+export type KeyspaceStatus = Message<"twinstore.v1.KeyspaceStatus"> & {
+  /**
+   * @generated from field: string name = 1;
+   */
+  name: string;
+
+  /**
+   * @generated from field: uint32 volume_count = 2;
+   */
+  volumeCount: number;
+
+  /**
+   * The sum and the maximum of VolumeStatus.size_bytes. Absent unless every volume has one.
+   *
+   * @generated from field: optional uint64 size_bytes = 3;
+   */
+  sizeBytes?: bigint;
+
+  /**
+   * @generated from field: optional uint64 max_volume_bytes = 4;
+   */
+  maxVolumeBytes?: bigint;
+};
+
+/**
+ * Describes the message twinstore.v1.KeyspaceStatus.
+ * Use `create(KeyspaceStatusSchema)` to create a new message.
+ */
+export const KeyspaceStatusSchema: GenMessage<KeyspaceStatus> = /*@__PURE__*/
+  messageDesc(file_twinstore_v1_admin, 3);
 
 /**
  * The measurements are absent unless the disk is open and its node reports.
@@ -371,7 +412,7 @@ export type DiskStatus = Message<"twinstore.v1.DiskStatus"> & {
  * Use `create(DiskStatusSchema)` to create a new message.
  */
 export const DiskStatusSchema: GenMessage<DiskStatus> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 3);
+  messageDesc(file_twinstore_v1_admin, 4);
 
 /**
  * @generated from message twinstore.v1.NodeStatus
@@ -418,6 +459,13 @@ export type NodeStatus = Message<"twinstore.v1.NodeStatus"> & {
    * @generated from field: string version = 50;
    */
   version: string;
+
+  /**
+   * The highest feature level that its release supports; 0 unless the node reports.
+   *
+   * @generated from field: uint32 max_feature_level = 51;
+   */
+  maxFeatureLevel: number;
 };
 
 /**
@@ -425,7 +473,7 @@ export type NodeStatus = Message<"twinstore.v1.NodeStatus"> & {
  * Use `create(NodeStatusSchema)` to create a new message.
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 4);
+  messageDesc(file_twinstore_v1_admin, 5);
 
 /**
  * The site runs, but no commit waits for it. Writes are saved in two disk groups of the other site.
@@ -458,7 +506,7 @@ export type MirroringSuspension = Message<"twinstore.v1.MirroringSuspension"> & 
  * Use `create(MirroringSuspensionSchema)` to create a new message.
  */
 export const MirroringSuspensionSchema: GenMessage<MirroringSuspension> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 5);
+  messageDesc(file_twinstore_v1_admin, 6);
 
 /**
  * @generated from message twinstore.v1.SiteStatus
@@ -548,7 +596,7 @@ export type SiteStatus = Message<"twinstore.v1.SiteStatus"> & {
  * Use `create(SiteStatusSchema)` to create a new message.
  */
 export const SiteStatusSchema: GenMessage<SiteStatus> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 6);
+  messageDesc(file_twinstore_v1_admin, 7);
 
 /**
  * @generated from message twinstore.v1.ControllerStatus
@@ -584,6 +632,13 @@ export type ControllerStatus = Message<"twinstore.v1.ControllerStatus"> & {
   version: string;
 
   /**
+   * As in NodeStatus.
+   *
+   * @generated from field: uint32 max_feature_level = 51;
+   */
+  maxFeatureLevel: number;
+
+  /**
    * A quorum is more than half of the voters, whether or not they run. A controller is no voter until it has
    * joined, and while the quorum is pinned to others.
    *
@@ -597,7 +652,7 @@ export type ControllerStatus = Message<"twinstore.v1.ControllerStatus"> & {
  * Use `create(ControllerStatusSchema)` to create a new message.
  */
 export const ControllerStatusSchema: GenMessage<ControllerStatus> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 7);
+  messageDesc(file_twinstore_v1_admin, 8);
 
 /**
  * One reason why the cluster is not healthy, or, with HEALTH_OK, a notice.
@@ -642,7 +697,7 @@ export type HealthFinding = Message<"twinstore.v1.HealthFinding"> & {
  * Use `create(HealthFindingSchema)` to create a new message.
  */
 export const HealthFindingSchema: GenMessage<HealthFinding> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 8);
+  messageDesc(file_twinstore_v1_admin, 9);
 
 /**
  * Whether counters are being served. It needs no controller.
@@ -719,7 +774,7 @@ export type CounterService = Message<"twinstore.v1.CounterService"> & {
  * Use `create(CounterServiceSchema)` to create a new message.
  */
 export const CounterServiceSchema: GenMessage<CounterService> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 9);
+  messageDesc(file_twinstore_v1_admin, 10);
 
 /**
  * @generated from message twinstore.v1.VolumeSummary
@@ -815,7 +870,7 @@ export type VolumeSummary = Message<"twinstore.v1.VolumeSummary"> & {
  * Use `create(VolumeSummarySchema)` to create a new message.
  */
 export const VolumeSummarySchema: GenMessage<VolumeSummary> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 10);
+  messageDesc(file_twinstore_v1_admin, 11);
 
 /**
  * @generated from message twinstore.v1.GetStatusRequest
@@ -834,7 +889,7 @@ export type GetStatusRequest = Message<"twinstore.v1.GetStatusRequest"> & {
  * Use `create(GetStatusRequestSchema)` to create a new message.
  */
 export const GetStatusRequestSchema: GenMessage<GetStatusRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 11);
+  messageDesc(file_twinstore_v1_admin, 12);
 
 /**
  * @generated from message twinstore.v1.GetStatusResponse
@@ -950,6 +1005,18 @@ export type GetStatusResponse = Message<"twinstore.v1.GetStatusResponse"> & {
    * @generated from field: twinstore.v1.VolumeSummary commit_log_summary = 81;
    */
   commitLogSummary?: VolumeSummary;
+
+  /**
+   * The formats that the cluster uses. A release that does not support this level cannot join it.
+   *
+   * @generated from field: uint32 feature_level = 53;
+   */
+  featureLevel: number;
+
+  /**
+   * @generated from field: repeated twinstore.v1.KeyspaceStatus keyspaces = 54;
+   */
+  keyspaces: KeyspaceStatus[];
 };
 
 /**
@@ -957,7 +1024,7 @@ export type GetStatusResponse = Message<"twinstore.v1.GetStatusResponse"> & {
  * Use `create(GetStatusResponseSchema)` to create a new message.
  */
 export const GetStatusResponseSchema: GenMessage<GetStatusResponse> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 12);
+  messageDesc(file_twinstore_v1_admin, 13);
 
 /**
  * @generated from message twinstore.v1.Event
@@ -1008,7 +1075,7 @@ export type Event = Message<"twinstore.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 13);
+  messageDesc(file_twinstore_v1_admin, 14);
 
 /**
  * @generated from message twinstore.v1.ListEventsRequest
@@ -1041,7 +1108,7 @@ export type ListEventsRequest = Message<"twinstore.v1.ListEventsRequest"> & {
  * Use `create(ListEventsRequestSchema)` to create a new message.
  */
 export const ListEventsRequestSchema: GenMessage<ListEventsRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 14);
+  messageDesc(file_twinstore_v1_admin, 15);
 
 /**
  * @generated from message twinstore.v1.ListEventsResponse
@@ -1067,7 +1134,7 @@ export type ListEventsResponse = Message<"twinstore.v1.ListEventsResponse"> & {
  * Use `create(ListEventsResponseSchema)` to create a new message.
  */
 export const ListEventsResponseSchema: GenMessage<ListEventsResponse> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 15);
+  messageDesc(file_twinstore_v1_admin, 16);
 
 /**
  * @generated from message twinstore.v1.ChangeResponse
@@ -1118,7 +1185,7 @@ export type ChangeResponse = Message<"twinstore.v1.ChangeResponse"> & {
  * Use `create(ChangeResponseSchema)` to create a new message.
  */
 export const ChangeResponseSchema: GenMessage<ChangeResponse> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 16);
+  messageDesc(file_twinstore_v1_admin, 17);
 
 /**
  * A draining disk or node moves its copies elsewhere in its site. A drained site hands over ownership.
@@ -1165,7 +1232,27 @@ export type SetDrainingRequest = Message<"twinstore.v1.SetDrainingRequest"> & {
  * Use `create(SetDrainingRequestSchema)` to create a new message.
  */
 export const SetDrainingRequestSchema: GenMessage<SetDrainingRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 17);
+  messageDesc(file_twinstore_v1_admin, 18);
+
+/**
+ * Raises the feature level to the highest that the running releases support. Every node and controller must
+ * report that level. It cannot be undone.
+ *
+ * @generated from message twinstore.v1.FinalizeUpgradeRequest
+ */
+export type FinalizeUpgradeRequest = Message<"twinstore.v1.FinalizeUpgradeRequest"> & {
+  /**
+   * @generated from field: bool is_dry_run = 1;
+   */
+  isDryRun: boolean;
+};
+
+/**
+ * Describes the message twinstore.v1.FinalizeUpgradeRequest.
+ * Use `create(FinalizeUpgradeRequestSchema)` to create a new message.
+ */
+export const FinalizeUpgradeRequestSchema: GenMessage<FinalizeUpgradeRequest> = /*@__PURE__*/
+  messageDesc(file_twinstore_v1_admin, 19);
 
 /**
  * @generated from message twinstore.v1.Token
@@ -1222,7 +1309,7 @@ export type Token = Message<"twinstore.v1.Token"> & {
  * Use `create(TokenSchema)` to create a new message.
  */
 export const TokenSchema: GenMessage<Token> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 18);
+  messageDesc(file_twinstore_v1_admin, 20);
 
 /**
  * @generated from message twinstore.v1.ListTokensRequest
@@ -1235,7 +1322,7 @@ export type ListTokensRequest = Message<"twinstore.v1.ListTokensRequest"> & {
  * Use `create(ListTokensRequestSchema)` to create a new message.
  */
 export const ListTokensRequestSchema: GenMessage<ListTokensRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 19);
+  messageDesc(file_twinstore_v1_admin, 21);
 
 /**
  * @generated from message twinstore.v1.ListTokensResponse
@@ -1252,7 +1339,7 @@ export type ListTokensResponse = Message<"twinstore.v1.ListTokensResponse"> & {
  * Use `create(ListTokensResponseSchema)` to create a new message.
  */
 export const ListTokensResponseSchema: GenMessage<ListTokensResponse> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 20);
+  messageDesc(file_twinstore_v1_admin, 22);
 
 /**
  * @generated from message twinstore.v1.CreateTokenRequest
@@ -1281,7 +1368,7 @@ export type CreateTokenRequest = Message<"twinstore.v1.CreateTokenRequest"> & {
  * Use `create(CreateTokenRequestSchema)` to create a new message.
  */
 export const CreateTokenRequestSchema: GenMessage<CreateTokenRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 21);
+  messageDesc(file_twinstore_v1_admin, 23);
 
 /**
  * @generated from message twinstore.v1.RevokeTokenRequest
@@ -1303,7 +1390,7 @@ export type RevokeTokenRequest = Message<"twinstore.v1.RevokeTokenRequest"> & {
  * Use `create(RevokeTokenRequestSchema)` to create a new message.
  */
 export const RevokeTokenRequestSchema: GenMessage<RevokeTokenRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 22);
+  messageDesc(file_twinstore_v1_admin, 24);
 
 /**
  * @generated from message twinstore.v1.AddKeyspaceRequest
@@ -1337,7 +1424,7 @@ export type AddKeyspaceRequest = Message<"twinstore.v1.AddKeyspaceRequest"> & {
  * Use `create(AddKeyspaceRequestSchema)` to create a new message.
  */
 export const AddKeyspaceRequestSchema: GenMessage<AddKeyspaceRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 23);
+  messageDesc(file_twinstore_v1_admin, 25);
 
 /**
  * Adds disks to a node, and the node itself if it is new. Repeating the request changes nothing.
@@ -1388,7 +1475,7 @@ export type AddDisksRequest = Message<"twinstore.v1.AddDisksRequest"> & {
  * Use `create(AddDisksRequestSchema)` to create a new message.
  */
 export const AddDisksRequestSchema: GenMessage<AddDisksRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 24);
+  messageDesc(file_twinstore_v1_admin, 26);
 
 /**
  * @generated from message twinstore.v1.AddDisksRequest.Disk
@@ -1410,7 +1497,7 @@ export type AddDisksRequest_Disk = Message<"twinstore.v1.AddDisksRequest.Disk"> 
  * Use `create(AddDisksRequest_DiskSchema)` to create a new message.
  */
 export const AddDisksRequest_DiskSchema: GenMessage<AddDisksRequest_Disk> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 24, 0);
+  messageDesc(file_twinstore_v1_admin, 26, 0);
 
 /**
  * Removes a disk, or a node with its disks, that holds no copy. Their ids and names are never used again.
@@ -1446,7 +1533,7 @@ export type RemoveDisksRequest = Message<"twinstore.v1.RemoveDisksRequest"> & {
  * Use `create(RemoveDisksRequestSchema)` to create a new message.
  */
 export const RemoveDisksRequestSchema: GenMessage<RemoveDisksRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 25);
+  messageDesc(file_twinstore_v1_admin, 27);
 
 /**
  * Fences the data of a disk that no volume depends on. An empty disk in its directory takes over its name.
@@ -1470,7 +1557,7 @@ export type ReplaceDiskRequest = Message<"twinstore.v1.ReplaceDiskRequest"> & {
  * Use `create(ReplaceDiskRequestSchema)` to create a new message.
  */
 export const ReplaceDiskRequestSchema: GenMessage<ReplaceDiskRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 26);
+  messageDesc(file_twinstore_v1_admin, 28);
 
 /**
  * A suspended node or site leaves every write set and keeps its data, so it can be stopped without a failover.
@@ -1513,7 +1600,7 @@ export type SetSuspendedRequest = Message<"twinstore.v1.SetSuspendedRequest"> & 
  * Use `create(SetSuspendedRequestSchema)` to create a new message.
  */
 export const SetSuspendedRequestSchema: GenMessage<SetSuspendedRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 27);
+  messageDesc(file_twinstore_v1_admin, 29);
 
 /**
  * The controller becomes a voter once it runs and has caught up.
@@ -1573,7 +1660,7 @@ export type AddControllerRequest = Message<"twinstore.v1.AddControllerRequest"> 
  * Use `create(AddControllerRequestSchema)` to create a new message.
  */
 export const AddControllerRequestSchema: GenMessage<AddControllerRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 28);
+  messageDesc(file_twinstore_v1_admin, 30);
 
 /**
  * @generated from message twinstore.v1.RemoveControllerRequest
@@ -1595,7 +1682,7 @@ export type RemoveControllerRequest = Message<"twinstore.v1.RemoveControllerRequ
  * Use `create(RemoveControllerRequestSchema)` to create a new message.
  */
 export const RemoveControllerRequestSchema: GenMessage<RemoveControllerRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 29);
+  messageDesc(file_twinstore_v1_admin, 31);
 
 /**
  * The controllers of a pinned site are a quorum by themselves. The other site cannot take over from it.
@@ -1624,7 +1711,7 @@ export type SetQuorumPinnedRequest = Message<"twinstore.v1.SetQuorumPinnedReques
  * Use `create(SetQuorumPinnedRequestSchema)` to create a new message.
  */
 export const SetQuorumPinnedRequestSchema: GenMessage<SetQuorumPinnedRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 30);
+  messageDesc(file_twinstore_v1_admin, 32);
 
 /**
  * Fences the data of disks that are out of service, or the earlier data of working disks that were emptied,
@@ -1658,7 +1745,7 @@ export type DeclareLostRequest = Message<"twinstore.v1.DeclareLostRequest"> & {
  * Use `create(DeclareLostRequestSchema)` to create a new message.
  */
 export const DeclareLostRequestSchema: GenMessage<DeclareLostRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 31);
+  messageDesc(file_twinstore_v1_admin, 33);
 
 /**
  * Restarts volumes that cannot recover with everything that the working disks hold. Other writes are lost. It
@@ -1699,7 +1786,7 @@ export type AcceptLossRequest = Message<"twinstore.v1.AcceptLossRequest"> & {
  * Use `create(AcceptLossRequestSchema)` to create a new message.
  */
 export const AcceptLossRequestSchema: GenMessage<AcceptLossRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_admin, 32);
+  messageDesc(file_twinstore_v1_admin, 34);
 
 /**
  * @generated from enum twinstore.v1.Health
@@ -1936,6 +2023,14 @@ export const AdminService: GenService<{
   setSettings: {
     methodKind: "unary";
     input: typeof SetSettingsRequestSchema;
+    output: typeof ChangeResponseSchema;
+  },
+  /**
+   * @generated from rpc twinstore.v1.AdminService.FinalizeUpgrade
+   */
+  finalizeUpgrade: {
+    methodKind: "unary";
+    input: typeof FinalizeUpgradeRequestSchema;
     output: typeof ChangeResponseSchema;
   },
   /**
