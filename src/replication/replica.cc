@@ -57,6 +57,11 @@ LogPosition Replica::get_last() const {
 
 bool Replica::is_base_usable() const { return get_epoch_at(lineage_, applied_.index) == applied_.epoch; }
 
+bool Replica::is_base_diverged() const {
+  // A base before the lineage's first row is unusable too, but precedes all of its entries.
+  return !is_base_usable() && get_epoch_at(lineage_, applied_.index) != 0;
+}
+
 bool Replica::is_complete() const {
   return is_base_usable() && volatile_repair_count_ == 0 &&
          get_contiguous_index() >= std::max(last_synced_index_, get_consistent_index());
@@ -109,18 +114,36 @@ void Replica::adopt_lineage(wire::Lineage lineage) {
   has_gap_ = false;
   last_synced_index_ = 0;
   for (const LogRun& run : get_valid_runs()) last_synced_index_ = run.last;
+  if (is_base_diverged()) stop_trimming();
+}
+
+// This copy acknowledges entries at indexes that its base has passed, and counts as one of their two domains.
+void Replica::stop_trimming() {
+  TWINSTORE_PROBE("replica.stop_trimming");
+  ++trim_flush_count_;
+  write_checkpoint(nullptr);
+  disk_.store.flush(volume_, lifetime_.bind([this] {
+    if (--trim_flush_count_ != 0) return;
+    for (auto& [entries, on_synced] : std::exchange(deferred_appends_, {}))
+      store_entries(std::move(entries), std::move(on_synced));
+  }));
 }
 
 void Replica::append(std::vector<LogEntry> entries, Task on_synced) {
-  LogPosition last;
   for (const LogEntry& entry : entries) {
-    last = {entry.epoch, entry.index};
     if (entry.index == get_contiguous_index() + 1) {
       add_contiguous(entry);
     } else if (entry.index > get_contiguous_index() && !has_gap_ && early_bytes_ < kMaxEarlyBytes) {
       if (early_entries_.emplace(entry.index, entry).second) early_bytes_ += entry.payload->size();
     }
   }
+  if (trim_flush_count_ == 0) return store_entries(std::move(entries), std::move(on_synced));
+  deferred_appends_.emplace_back(std::move(entries), std::move(on_synced));
+}
+
+void Replica::store_entries(std::vector<LogEntry> entries, Task on_synced) {
+  const LogPosition last =
+      entries.empty() ? LogPosition() : LogPosition{entries.back().epoch, entries.back().index};
   disk_.store.append(volume_, std::move(entries),
                      lifetime_.bind([this, last, on_synced = std::move(on_synced)] {
                        if (get_epoch_at(lineage_, last.index) == last.epoch) {
@@ -253,7 +276,7 @@ std::string Replica::make_header() {
 void Replica::write_checkpoint(Task on_visible) {
   checkpoint_index_ = applied_.index;
   applied_record_bytes_ = 0;
-  cells_.write_to_store(make_header(), applied_.index, std::move(on_visible));
+  cells_.write_to_store(make_header(), get_trim_index(), std::move(on_visible));
   next_checkpoint_time_ = runtime_.now() + draw_interval(runtime_, kCheckpointInterval);
 }
 
@@ -306,7 +329,7 @@ void Replica::discard_staging() {
   disk_.store.write({.space = cells_.get_space(),
                      .dropped_generation = header_.generation() + 1,
                      .header = make_header(),
-                     .applied_index = applied_.index},
+                     .applied_index = get_trim_index()},
                     [] {});
 }
 

@@ -98,6 +98,12 @@ class Replica {
   // Whether a checkpoint would let the disk trim a segment beyond its retention, and would copy no more bytes
   // of commands than it frees.
   [[nodiscard]] bool can_free_segment() const;
+  // Whether the lineage has other entries than the base at its index, as after an accepted loss.
+  [[nodiscard]] bool is_base_diverged() const;
+  // See StoreBatch::applied_index. The store trims by index alone, so a diverged base must release nothing.
+  [[nodiscard]] LogIndex get_trim_index() const { return is_base_diverged() ? 0 : applied_.index; }
+  void stop_trimming();
+  void store_entries(std::vector<LogEntry> entries, Task on_synced);
   void add_contiguous(LogEntry entry);
   void apply_committed();
   void apply_salvaged(const LogEntry& entry, std::string_view command);
@@ -136,6 +142,9 @@ class Replica {
   size_t loaded_entry_count_ = 0;
   bool is_replay_paced_ = false;
   bool has_gap_ = false;
+  // While a lower trim index is not durable, appends wait in `deferred_appends_`.
+  int trim_flush_count_ = 0;
+  std::vector<std::pair<std::vector<LogEntry>, Task>> deferred_appends_;
   // Fetched entries and installed snapshots that are not durable yet.
   int volatile_repair_count_ = 0;
   // Received since the staging's position was last flushed.

@@ -72,5 +72,48 @@ TEST_F(LogRetentionTest, ReleasedRecordsAreTrimmedAfterALargeHeaderAndUnreleased
   EXPECT_EQ(restored_state.get_retained_bytes(), state_.get_retained_bytes());
 }
 
+// After a loss, a copy that had applied index 100 acknowledges the entries of a history that forked at 10.
+TEST_F(StoreFixture, R1EntriesBelowADivergedBaseAreNotTrimmed) {
+  constexpr VolumeId kVolume = 1;
+  constexpr VolumeId kOtherVolume = 2;
+  reopen_disk();
+  ManualRuntime runtime;
+  CommitLogState state;
+  auto replica =
+      std::make_unique<Replica>(runtime, LocalDisk{1, 1, get_store()}, StoredVolume{.id = kVolume}, state);
+  const auto append_run = [&](LogRun run) {
+    std::vector<LogEntry> entries;
+    for (LogIndex index = run.first; index <= run.last; ++index)
+      entries.push_back({run.epoch, index, std::make_shared<const std::string>(encode_entry_body("", 0))});
+    wait_for_task([&](Task done) { replica->append(entries, std::move(done)); });
+  };
+  // Until the segment with entry `first` of the other volume, which follows all so far, is trimmed.
+  const auto exceed_retention = [&](LogIndex first) {
+    append_entries(kOtherVolume, first, first + 149);
+    write_cells(kOtherVolume, {}, first + 149);
+    wait_until([&] { return get_store().get_runs(kOtherVolume).at(0).first > first + 50; });
+  };
+  const auto has_new_entries = [&] {
+    return std::ranges::any_of(get_store().get_runs(kVolume), [](LogRun run) {
+      return run.epoch == 2 && run.first == 11 && run.last == 40;
+    });
+  };
+  replica->adopt_lineage(extend_lineage({}, 0, 1));
+  append_run({1, 1, 100});
+  replica->advance_commit(100);
+  replica->write_checkpoint(nullptr);
+  wait_for_task([&](Task done) { get_store().flush(kVolume, std::move(done)); });
+
+  replica->adopt_lineage(extend_lineage(replica->get_lineage(), 10, 2));
+  ASSERT_FALSE(replica->is_base_usable());
+  append_run({2, 11, 40});
+  // The store trims before any replica is loaded.
+  replica.reset();
+  opener_->discard_unsynced_writes();
+  restart_process();
+  exceed_retention(1);
+  EXPECT_TRUE(has_new_entries());
+}
+
 }  // namespace
 }  // namespace twinstore
