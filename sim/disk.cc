@@ -80,7 +80,7 @@ void Disk::heal() {
   is_full_ = false;
   used_percent_ = 0;
   hang_start_time_.reset();
-  extra_latency_ = {};
+  extra_latency_ = ingestion_delay_ = {};
   bytes_per_second_.reset();
   if (store_ != nullptr) store_->resume_blocked_io();
 }

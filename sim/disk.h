@@ -76,6 +76,8 @@ class Disk {
   // No I/O completes.
   void hang();
   void slow_down(Duration extra_latency) { extra_latency_ = extra_latency; }
+  // Each chunk of a snapshot takes this much longer to store, as on a machine with slow CPUs.
+  void delay_ingestion(Duration delay) { ingestion_delay_ = delay; }
   // Each sync takes as much longer as its entries need at this rate.
   void limit_throughput(int64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
   // The disk opens, and fails at its first write.
@@ -135,6 +137,7 @@ class Disk {
   bool has_altered_cell_ = false;
   std::optional<Time> hang_start_time_;
   Duration extra_latency_{};
+  Duration ingestion_delay_{};
   std::optional<int64_t> bytes_per_second_;
 };
 

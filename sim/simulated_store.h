@@ -113,6 +113,8 @@ class SimulatedStore final : public DiskStore {
   Time evidence_time_;
   // When the disk has served the reads of cells so far.
   Time read_service_end_{};
+  // The same for the delays of Disk::delay_ingestion().
+  Time ingestion_end_{};
   // A real store keeps its catalog in memory, so after a failure it does not see the device change.
   std::map<VolumeId, std::vector<LogRun>> runs_at_failure_;
   // Removals that are not durable yet, by volume.

@@ -1,4 +1,5 @@
-// Measures the CPU time and disk writes of copying volumes from one disk to another, without a network.
+// Measures the CPU time and disk writes of copying volumes from one disk to another, without a network:
+// to an empty disk, and then again after scattered changes.
 
 #include <spdlog/spdlog.h>
 
@@ -17,6 +18,9 @@ constexpr DiskId kSourceDisk = 1;
 constexpr DiskId kTargetDisk = 2;
 constexpr size_t kBatchBytes = size_t{1} << 20;
 constexpr double kMegabyte = 1e6;
+constexpr uint64_t kFirstVersion = uint64_t{1} << 60;
+// That of the changes.
+constexpr uint64_t kBaseVersion = 2 * kFirstVersion;
 
 struct Options {
   std::string directory;
@@ -25,15 +29,15 @@ struct Options {
   VolumeId volume_count = 28;
   size_t chunk_kibibytes = 1024;
   bool is_uncompressed = false;
-  bool copies_records = false;
+  double changed_percent = 1;
 };
 
 class ValueGenerator {
  public:
   explicit ValueGenerator(std::string kind) : kind_(std::move(kind)) {}
 
-  std::string generate_cell() {
-    std::string cell = encode_integer<uint64_t>((uint64_t{1} << 60) + (random_() >> 20)) + 'd';
+  std::string generate_cell(uint64_t min_version) {
+    std::string cell = encode_integer<uint64_t>(min_version + (random_() >> 20)) + 'd';
     if (kind_ == "json") {
       append_document(cell);
       return cell;
@@ -94,11 +98,18 @@ class TransferBenchmark {
     source_ = open_store(kSourceDisk);
     target_ = open_store(kTargetDisk);
     load_source();
-    run_phase("source", *source_, [this](VolumeId volume) { read_volume(volume); });
-    run_phase("source and target", *target_, [this](VolumeId volume) { store_volume(volume); });
-    fmt::print("{:.0f} MB of cells, {:.2f} per byte sent, {:.2f} stored bytes per byte\n",
-               cell_bytes_ / kMegabyte, cell_bytes_ / sent_bytes_,
-               static_cast<double>(target_->get_health().used_bytes) / cell_bytes_);
+    run_phase("source", *source_, [this](VolumeId volume) { cell_bytes_ += read_volume(volume); });
+    const double full_bytes = copy_volumes("source and target", 1, 0);
+    fmt::print(
+        "{:.0f} MB of cells; per byte of them, {:.3f} are sent, {:.3f} are in the source's files, and "
+        "{:.3f} in the target's\n",
+        cell_bytes_ / kMegabyte, full_bytes / cell_bytes_,
+        static_cast<double>(source_->get_health().used_bytes) / cell_bytes_,
+        static_cast<double>(target_->get_health().used_bytes) / cell_bytes_);
+    change_source();
+    const double changed_bytes = copy_volumes("differences", 2, kBaseVersion);
+    fmt::print("after the changes, {:.2f}% of the first copy's bytes are sent\n",
+               100 * changed_bytes / full_bytes);
   }
 
  private:
@@ -133,13 +144,37 @@ class TransferBenchmark {
       auto cells = std::make_shared<CellMap>();
       for (size_t bytes = 0; bytes < kBatchBytes;) {
         std::string key = fmt::format("state/{{c{:09}}}/record", ++key_count * 2'654'435'761 % 1'000'000'007);
-        std::string cell = generator.generate_cell();
+        std::string cell = generator.generate_cell(kFirstVersion);
         bytes += key.size() + cell.size();
         cells->emplace(std::move(key), std::move(cell));
       }
       write_batch(*source_, {.space = {static_cast<VolumeId>(batch % options_.volume_count)},
                              .cells = make_cell_list(*cells),
                              .header = "header"});
+    }
+    flush_store(*source_);
+    wait_until_idle();
+  }
+
+  // Overwrites half of the changed cells, and deletes a quarter. The others are new.
+  void change_source() {
+    ValueGenerator generator(options_.kind);
+    std::mt19937_64 random{std::random_device()()};
+    std::bernoulli_distribution is_changed(options_.changed_percent / 100);
+    for (VolumeId volume = 0; volume < options_.volume_count; ++volume) {
+      CellScan scan{.space = {volume}, .max_bytes = 16 * kBatchBytes, .summarizes_large_cells = true};
+      for (CellPage page; !page.is_last;) {
+        page = wait_for_value<CellPage>([&](auto done) { source_->scan(scan, WorkClass::kBatch, done); });
+        CellMap cells;
+        for (const auto& [key, value] : page.cells) {
+          scan.start_key = key + '~';
+          if (!is_changed(random)) continue;
+          const uint64_t kind = random() % 4;
+          cells[kind == 0 ? key + '+' : key] =
+              kind == 1 ? CellValue() : generator.generate_cell(kBaseVersion);
+        }
+        write_batch(*source_, {.space = {volume}, .cells = make_cell_list(cells), .header = "header"});
+      }
     }
     flush_store(*source_);
     wait_until_idle();
@@ -158,63 +193,63 @@ class TransferBenchmark {
     flush_store(store);
     wait_until_idle();
     const Usage after = measure_usage();
-    fmt::print("{}: {:.2f} CPU seconds per GB, {:.2f} written bytes per byte, {:.0f} MB/s; ", name,
+    fmt::print("{}: {:.2f} CPU seconds per GB, {:.2f} written bytes per byte, {:.0f} MB/s\n", name,
                (after.cpu_seconds - before.cpu_seconds) / cell_bytes_ * 1e9,
                (after.written_bytes - before.written_bytes) / cell_bytes_,
                cell_bytes_ / kMegabyte / duration.count());
   }
 
-  // Drops the chunks, because keeping them would add page faults that a node does not have.
-  void read_volume(VolumeId volume) {
-    visit_chunks(volume, [this](const ExportedCells& chunk, const CellPage& /*page*/) {
-      cell_bytes_ += static_cast<double>(chunk.cell_bytes);
-      sent_bytes_ += static_cast<double>(chunk.bytes.size());
-    });
+  CellExport make_request(VolumeId volume, uint64_t base_version) {
+    return {.space = {volume},
+            .max_bytes = options_.chunk_kibibytes << 10,
+            .base_version = base_version,
+            .compresses = !options_.is_uncompressed,
+            .snapshot = wait_for_value<std::shared_ptr<const StoreSnapshot>>(
+                [&](auto done) { source_->create_snapshot({volume}, done); })};
   }
 
-  void visit_chunks(VolumeId volume, const std::function<void(ExportedCells&, CellPage&)>& visit) {
-    ExportedCells chunk;
-    while (!chunk.is_last) {
-      CellPage page;
-      const size_t max_bytes = options_.chunk_kibibytes << 10;
-      if (options_.copies_records) {
-        const CellScan scan{.space = {volume}, .start_key = chunk.next_key, .max_bytes = max_bytes};
-        page = wait_for_value<CellPage>([&](auto done) { source_->scan(scan, WorkClass::kResync, done); });
-        chunk = {.next_key = page.is_last ? "" : page.cells.back().first + '\0', .is_last = page.is_last};
-        for (const auto& [key, value] : page.cells) chunk.cell_bytes += key.size() + value.size();
-        sent_bytes_ += static_cast<double>(is_storing_ ? 0 : chunk.cell_bytes);
-      } else {
-        const CellExport request{.space = {volume},
-                                 .start_key = chunk.next_key,
-                                 .max_bytes = max_bytes,
-                                 .compresses = !options_.is_uncompressed};
-        chunk = wait_for_value<ExportedCells>(
-            [&](auto done) { source_->export_cells(request, WorkClass::kResync, done); });
-      }
-      visit(chunk, page);
+  ExportedCells export_chunk(const CellExport& request) {
+    return wait_for_value<ExportedCells>(
+        [&](auto done) { source_->export_cells(request, WorkClass::kResync, done); });
+  }
+
+  // Returns the bytes of the cells. It drops the chunks, because keeping them would add page faults.
+  double read_volume(VolumeId volume) {
+    double cell_bytes = 0;
+    CellExport request = make_request(volume, 0);
+    for (ExportedCells chunk; !chunk.is_last; request.start_key = chunk.next_key) {
+      chunk = export_chunk(request);
+      cell_bytes += static_cast<double>(chunk.cell_bytes);
     }
+    return cell_bytes;
   }
 
-  // As a replica does it, with one live write after the switch.
-  void store_volume(VolumeId volume) {
-    is_storing_ = true;
-    const CellSpace space{volume, 1};
-    visit_chunks(volume, [&](ExportedCells& chunk, CellPage& page) {
-      if (options_.copies_records) {
-        const auto cells = std::make_shared<CellList>();
-        for (const auto& [key, value] : page.cells) cells->add_write(key, value);
-        return write_batch(*target_, {.space = space, .cells = cells, .header = "header"});
-      }
-      const auto result = wait_for_value<IngestResult>(
+  // Returns the bytes sent.
+  double copy_volumes(std::string_view name, uint32_t generation, uint64_t base_version) {
+    double sent_bytes = 0;
+    run_phase(name, *target_,
+              [&](VolumeId volume) { sent_bytes += copy_volume({volume, generation}, base_version); });
+    return sent_bytes;
+  }
+
+  // As a replica does it, but one step at a time.
+  double copy_volume(CellSpace space, uint64_t base_version) {
+    double sent_bytes = 0;
+    CellExport request = make_request(space.volume, base_version);
+    for (IngestResult result; !result.is_complete;) {
+      ExportedCells chunk = export_chunk(request);
+      sent_bytes += static_cast<double>(chunk.bytes.size());
+      result = wait_for_value<IngestResult>(
           [&](auto done) { target_->ingest_cells(space, std::move(chunk.bytes), WorkClass::kResync, done); });
+      request.base_version = result.is_base_different ? 0 : base_version;
+      if (result.is_base_different) continue;
       if (!result.is_valid) throw std::runtime_error("a chunk is invalid");
-      if (result.durable_key) write_batch(*target_, {.space = {volume}, .header = *result.durable_key});
-    });
-    write_batch(*target_, {.space = space,
-                           .dropped_generation = 0,
-                           .cells = make_cell_list({{"state/{c5}/record", "live"}}),
-                           .header = "header"});
-    flush_store(*target_);
+      request.start_key = chunk.next_key;
+      if (result.durable_key)
+        write_batch(*target_, {.space = {space.volume, space.generation - 1}, .header = *result.durable_key});
+    }
+    write_batch(*target_, {.space = space, .dropped_generation = space.generation - 1, .header = "header"});
+    return sent_bytes;
   }
 
   const Options options_;
@@ -223,8 +258,6 @@ class TransferBenchmark {
   std::unique_ptr<DiskStore> source_;
   std::unique_ptr<DiskStore> target_;
   double cell_bytes_ = 0;
-  double sent_bytes_ = 0;
-  bool is_storing_ = false;
 };
 
 }  // namespace
@@ -241,8 +274,8 @@ int main(int argc, char** argv) try {
   app.add_option("--volumes", options.volume_count)->check(CLI::PositiveNumber);
   app.add_option("--chunk-kib", options.chunk_kibibytes)->check(CLI::PositiveNumber);
   app.add_flag("--uncompressed", options.is_uncompressed);
-  app.add_flag("--by-record", options.copies_records,
-               "The control: scans the source, and writes through the memtables");
+  app.add_option("--changed-percent", options.changed_percent, "Of the cells, before the second copy")
+      ->check(CLI::Range(0.0, 100.0));
   spdlog::set_level(spdlog::level::warn);
   CLI11_PARSE(app, argc, argv);
   twinstore::TransferBenchmark(options).run_phases();

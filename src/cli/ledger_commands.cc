@@ -80,6 +80,7 @@ Result<int> show_volume(const ClientArguments& arguments, uint32_t id) {
   if (!is_commit_log(id)) {
     const uint64_t seconds = volume->last_scrub_seconds();
     fmt::print("\nLast scrub: {}\n", seconds == 0 ? "never" : format_utc_time(seconds) + " UTC");
+    fmt::print("Repair priority: {}\n", get_short_name(v1::RepairPriority_Name(volume->repair_priority())));
   }
   fmt::print("\n");
   Table rows = {{"DISK", "SITE", "GROUP", "STATE", "REPAIR"}};

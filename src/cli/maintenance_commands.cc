@@ -101,7 +101,26 @@ void add_token_commands(CLI::App& group) {
   });
 }
 
+void add_repair_priority_command(CLI::App& group) {
+  static const std::map<std::string, v1::RepairPriority> kPriorities = {
+      {"low", v1::REPAIR_PRIORITY_LOW},
+      {"normal", v1::REPAIR_PRIORITY_NORMAL},
+      {"high", v1::REPAIR_PRIORITY_HIGH}};
+  CLI::App* command =
+      group.add_subcommand("set-repair-priority", "Choose which keyspaces get their lost copies back first");
+  const auto request = std::make_shared<v1::SetRepairPriorityRequest>();
+  command->add_option("NAME", *request->mutable_keyspace(), "The keyspace")->required();
+  command
+      ->add_option_function<std::string>(
+          "PRIORITY", [request](const std::string& name) { request->set_priority(kPriorities.at(name)); },
+          "A new keyspace has normal")
+      ->required()
+      ->check(CLI::IsMember(kPriorities));
+  set_change_action(*command, "SetRepairPriority", request);
+}
+
 void add_keyspace_commands(CLI::App& group) {
+  add_repair_priority_command(group);
   CLI::App* add = group.add_subcommand("add", "Add a keyspace");
   const auto request = std::make_shared<v1::AddKeyspaceRequest>();
   add->add_option("NAME", *request->mutable_name(), "The first segment of its keys")->required();

@@ -11,6 +11,7 @@
 #include "cluster/keyspace_sizes.h"
 #include "cluster/outvoted_copy.h"
 #include "cluster/placement.h"
+#include "cluster/repair_priority.h"
 #include "cluster/settings_status.h"
 #include "cluster/site_condition.h"
 #include "cluster/site_readiness.h"
@@ -233,6 +234,8 @@ class StatusBuilder {
     const wire::VolumeConfig& config = volume.config();
     status.set_id(volume.id());
     if (const auto* keyspace = map_.find_volume_keyspace(volume.id())) status.set_keyspace(keyspace->name());
+    status.set_repair_priority(static_cast<v1::RepairPriority>(
+        v1::REPAIR_PRIORITY_NORMAL + static_cast<int>(get_repair_priority(map_, volume.id()))));
     status.set_epoch(config.epoch());
     status.set_is_activated(volume.activated_epoch() == config.epoch());
     status.set_target_copies(2 * map_.get_settings().copies_per_site());

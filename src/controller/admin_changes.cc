@@ -171,6 +171,27 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
 
 using twinstore::plan_change;
 
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& /*view*/,
+                                const v1::SetRepairPriorityRequest& request) {
+  if (request.priority() == v1::REPAIR_PRIORITY_UNSPECIFIED ||
+      !v1::RepairPriority_IsValid(request.priority())) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "priority is {}; expected REPAIR_PRIORITY_LOW, REPAIR_PRIORITY_NORMAL or REPAIR_PRIORITY_HIGH",
+        static_cast<int>(request.priority()));
+  }
+  AdminChange change{.event_code = "REPAIR_PRIORITY_SET"};
+  auto& keyspaces = *(*change.update.mutable_settings() = map.get_settings()).mutable_keyspaces();
+  const auto row = std::ranges::find(keyspaces, request.keyspace(), &wire::KeyspaceInfo::name);
+  if (row == keyspaces.end())
+    return make_error(ErrorCode::kNotFound, "no keyspace is named {}", quote_text(request.keyspace()));
+  row->set_repair_priority(request.priority() - v1::REPAIR_PRIORITY_NORMAL);
+  constexpr std::array kNames = {"low", "normal", "high"};
+  change.description = fmt::format("Set the repair priority of keyspace {} to {}", row->name(),
+                                   kNames.at(request.priority() - v1::REPAIR_PRIORITY_LOW));
+  return change;
+}
+
 template <typename Request>
 Result<AdminChange> plan_call(const ClusterMap& map, const ClusterView& view, const wire::AdminCall& call) {
   const Result<Request> request = parse_admin_request<Request>(call);
@@ -201,6 +222,7 @@ Result<AdminChange> plan_admin_change(const ClusterMap& map, const ClusterView& 
   if (call.method() == "ForgetBackup") return plan_call<v1::ForgetBackupRequest>(map, view, call);
   if (call.method() == "AuditTransfer") return plan_call<v1::AuditTransferRequest>(map, view, call);
   if (call.method() == "AddKeyspace") return plan_call<v1::AddKeyspaceRequest>(map, view, call);
+  if (call.method() == "SetRepairPriority") return plan_call<v1::SetRepairPriorityRequest>(map, view, call);
   if (call.method() == "AddDisks") return plan_call<v1::AddDisksRequest>(map, view, call);
   if (call.method() == "RemoveDisks") return plan_call<v1::RemoveDisksRequest>(map, view, call);
   if (call.method() == "ReplaceDisk") return plan_call<v1::ReplaceDiskRequest>(map, view, call);

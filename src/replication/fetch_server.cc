@@ -33,6 +33,7 @@ wire::FetchReply copy_reply_head(const wire::FetchReply& reply) {
 }
 
 void FetchServer::tick() {
+  streams_.remove_if([](const ChunkStream& stream) { return stream.is_unused(); });
   const Time now = context_.runtime.now();
   for (auto& [id, read] : active_reads_) {
     if (now < read.notice_time) continue;
@@ -70,8 +71,10 @@ void FetchServer::handle_fetch(NodeId requester, const wire::Fetch& fetch) {
   } else if (replica_.get_applied().index < fetch.snapshot().minimum_index() ||
              is_outvoted(context_.map.get_volume(fetch.volume()), replica_.get_disk().id)) {
     send_reply(requester, fetch, make_fetch_reply(fetch, wire::FetchReply::STATUS_UNAVAILABLE));
+  } else if (fetch.snapshot().needs_state()) {
+    serve_state(requester, fetch, work_class);
   } else {
-    serve_chunk(requester, fetch, work_class);
+    serve_chunk(requester, fetch);
   }
 }
 
@@ -89,32 +92,36 @@ void FetchServer::serve_entries(NodeId requester, const wire::Fetch& fetch, Work
       }));
 }
 
-void FetchServer::serve_chunk(NodeId requester, const wire::Fetch& fetch, WorkClass work_class) {
-  const wire::Fetch::SnapshotChunk& chunk = fetch.snapshot();
-  const CellExport request{.space = replica_.get_cells().get_space(),
-                           .start_key = chunk.start_key(),
-                           .max_bytes = chunk.needs_state() ? 0 : fetch.max_bytes(),
-                           .max_version = chunk.max_version()};
-  auto send_chunk =
-      lifetime_.bind([this, requester, fetch, generation = request.space.generation,
-                      checkpoint = replica_.make_checkpoint(chunk.needs_state())](ExportedCells cells) {
-        const bool is_replaced = generation != replica_.get_cells().get_space().generation;
-        wire::PeerMessage message = make_fetch_reply(
-            fetch, is_replaced ? wire::FetchReply::STATUS_UNAVAILABLE : wire::FetchReply::STATUS_OK);
-        wire::FetchReply& reply = *message.mutable_fetch_reply();
-        *reply.mutable_checkpoint() = checkpoint;
-        reply.set_newest_index(std::max(replica_.get_applied().index, replica_.get_consistent_index()));
-        reply.set_remaining_bytes(cells.remaining_bytes);
-        if (!fetch.snapshot().needs_state()) {
-          reply.set_chunk(std::move(cells.bytes));
-          reply.set_next_key(std::move(cells.next_key));
-        }
+void FetchServer::serve_state(NodeId requester, const wire::Fetch& fetch, WorkClass work_class) {
+  wire::PeerMessage message = make_fetch_reply(fetch, wire::FetchReply::STATUS_OK);
+  wire::FetchReply& reply = *message.mutable_fetch_reply();
+  *reply.mutable_checkpoint() = replica_.make_checkpoint(true);
+  reply.set_newest_index(std::max(replica_.get_applied().index, replica_.get_consistent_index()));
+  auto send_state = lifetime_.bind(
+      [this, requester, fetch, message = std::move(message)](const ExportedCells& estimate) mutable {
+        message.mutable_fetch_reply()->set_remaining_bytes(estimate.remaining_bytes);
         send_reply(requester, fetch, std::move(message));
       });
-  // The export reads the store, which must first hold everything up to the checkpoint.
-  replica_.write_checkpoint(lifetime_.bind([this, request, work_class, send_chunk = std::move(send_chunk)] {
-    replica_.get_disk().store.export_cells(request, work_class, send_chunk);
+  // The estimate covers only what the store holds.
+  replica_.write_checkpoint(lifetime_.bind([this, work_class, send_state = std::move(send_state)]() mutable {
+    replica_.get_disk().store.export_cells({.space = replica_.get_cells().get_space()}, work_class,
+                                           std::move(send_state));
   }));
+}
+
+void FetchServer::serve_chunk(NodeId requester, const wire::Fetch& fetch) {
+  auto stream =
+      std::ranges::find_if(streams_, [&](const ChunkStream& other) { return other.can_serve(fetch); });
+  if (stream == streams_.end()) {
+    streams_.remove_if([&](const ChunkStream& other) { return other.is_idle_for(fetch.target_disk()); });
+    stream = streams_.emplace(streams_.end(), context_.runtime, replica_, fetch);
+  }
+  stream->take_chunk([this, requester, fetch](wire::FetchReply chunk) {
+    wire::PeerMessage message;
+    *message.mutable_fetch_reply() = std::move(chunk);
+    message.MergeFrom(make_fetch_reply(fetch, wire::FetchReply::STATUS_OK));
+    send_reply(requester, fetch, std::move(message));
+  });
 }
 
 }  // namespace twinstore

@@ -1,20 +1,22 @@
 #pragma once
 
-#include "replication/replica.h"
+#include <list>
+
+#include "replication/chunk_stream.h"
 
 namespace twinstore {
 
 // A fetch fails after this long without a reply or a sign of one.
 inline constexpr Duration kFetchTimeout = 5s;
 
-// Answers other copies' requests for a replica's log entries and snapshot chunks. It keeps no state
-// between requests. Any copy may answer, since the requester checks the reply against its lineage.
+// Answers other copies' requests for a replica's log entries and snapshot chunks. No request depends on an
+// earlier one. Any copy may answer, since the requester checks the reply against its lineage.
 class FetchServer {
  public:
   FetchServer(const NodeContext& context, Replica& replica) : context_(context), replica_(replica) {}
 
   void handle_fetch(NodeId requester, const wire::Fetch& fetch);
-  // Tells the requesters of unfinished reads to keep waiting.
+  // Tells the requesters of unfinished reads to keep waiting, and ends unused streams.
   void tick();
 
  private:
@@ -25,13 +27,15 @@ class FetchServer {
   };
 
   void serve_entries(NodeId requester, const wire::Fetch& fetch, WorkClass work_class);
-  void serve_chunk(NodeId requester, const wire::Fetch& fetch, WorkClass work_class);
+  void serve_state(NodeId requester, const wire::Fetch& fetch, WorkClass work_class);
+  void serve_chunk(NodeId requester, const wire::Fetch& fetch);
   void send_reply(NodeId requester, const wire::Fetch& fetch, wire::PeerMessage reply);
 
   const NodeContext& context_;
   Replica& replica_;
   // By fetch id.
   std::map<uint64_t, ActiveRead> active_reads_;
+  std::list<ChunkStream> streams_;
   Lifetime lifetime_;
 };
 

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "cluster/outvoted_copy.h"
+#include "cluster/repair_priority.h"
 #include "common/check.h"
 #include "replication/fetch_server.h"
 
@@ -14,6 +15,11 @@ namespace {
 // One event applies all entries of a reply. A chunk costs the event loop the same at any size.
 constexpr size_t kEntryFetchBytes = 256 << 10;
 constexpr size_t kChunkFetchBytes = 2 << 20;
+// One is written while the next arrives. More would take permits from volumes that other threads can write.
+constexpr size_t kMaxStoredChunkCount = 2;
+// A source has read the next chunk ahead, so another takes over only if its queue is shorter by this much and
+// by half.
+constexpr Duration kSourceChangeMargin = 50ms;
 constexpr Duration kStallBackoff = 100ms;
 constexpr uint64_t kFreeBytesPerUnflushedByte = 8;
 
@@ -78,12 +84,19 @@ void GapFetcher::set_goal(std::vector<DiskId> sources, LogIndex last_index, bool
   is_urgent_ = is_urgent;
   if (sources_.empty() && replica_.find_staging() != nullptr) replica_.flush_chunks();
   replica_.set_replay_paced(!sources_.empty() && !is_urgent);
-  lifetime_.reset();
+  cancel_requests();
   cursor_ = {};
   // A snapshot without cells is cheaper to replace than the log after it is to fetch.
   if (const auto* staging = replica_.find_staging();
       staging != nullptr && get_chunk_position(*staging).key.empty())
     cursor_.starts_new_snapshot = replica_.find_gap_after(staging->checkpoint().index()).has_value();
+}
+
+void GapFetcher::cancel_requests() {
+  lifetime_.reset();
+  // Whether the store has accepted them is never known.
+  if (!chunk_permits_.empty()) chunk_position_.reset();
+  chunk_permits_.clear();
   is_busy_ = false;
   outstanding_.reset();
   permit_.reset();
@@ -92,8 +105,9 @@ void GapFetcher::set_goal(std::vector<DiskId> sources, LogIndex last_index, bool
 void GapFetcher::tick() {
   if (sources_.empty()) return;
   const Time now = context_.runtime.now();
-  if (outstanding_ && (now >= timeout_time_ || context_.leases.get_unreachable_duration(
-                                                   context_.map.get_disk(get_source()).node()) > 0ns)) {
+  if (outstanding_ &&
+      (now >= timeout_time_ || context_.leases.get_unreachable_duration(
+                                   context_.map.get_disk(outstanding_->source_disk()).node()) > 0ns)) {
     TWINSTORE_PROBE("resync.fetch_timeout");
     cursor_.has_timed_out = true;
     handle_failure();
@@ -116,7 +130,12 @@ std::optional<LogRun> GapFetcher::find_staging_gap() const {
   return replica_.find_gap_after(staging->checkpoint().index());
 }
 
+bool GapFetcher::can_request() const {
+  return chunk_permits_.empty() || (expects_chunk_ && chunk_permits_.size() < kMaxStoredChunkCount);
+}
+
 void GapFetcher::request_next() {
+  if (!can_request()) return;
   if (!is_busy_ && !is_urgent_ && replica_.can_replay()) request_replay();
   if (is_busy_ || (replica_.is_base_usable() && !replica_.find_gap(last_index_))) return;
   if (cursor_.step == 0) {
@@ -170,6 +189,7 @@ ResyncDemand GapFetcher::make_fetch_demand() const {
     demand.remaining_bytes = *demand.missing_entry_count * mean_entry_bytes_;
   } else if (const auto* staging = find_continued_staging()) {
     demand.remaining_bytes = get_chunk_position(*staging).remaining_bytes;
+    demand.total_bytes = staging->total_bytes();
   } else {
     // The earlier the state is taken, the more cells the snapshot omits.
     demand.missing_entry_count = 0;
@@ -180,6 +200,7 @@ ResyncDemand GapFetcher::make_fetch_demand() const {
 ResyncDemand GapFetcher::make_demand(ResyncPath path) const {
   const ClusterMap& map = context_.map;
   ResyncDemand demand{.volume = replica_.get_volume(), .target = replica_.get_disk().id, .path = path};
+  demand.priority = get_repair_priority(map, demand.volume);
   const wire::VolumeConfig& config = map.get_volume(demand.volume).config();
   const SiteId home_site = map.get_home_site(demand.volume);
   demand.awaits_failback = map.get_disk_site(demand.target) == home_site && config.owner() != 0 &&
@@ -196,6 +217,14 @@ ResyncDemand GapFetcher::make_demand(ResyncPath path) const {
   return demand;
 }
 
+void GapFetcher::sort_sources() {
+  const DiskId streaming_source = expects_chunk_ ? sources_.front() : 0;
+  std::ranges::stable_sort(sources_, {}, [&](DiskId source) {
+    const Duration delay = context_.pacer.get_source_delay(context_.map.get_disk(source).node());
+    return source == streaming_source ? (delay / 2) - kSourceChangeMargin : delay;
+  });
+}
+
 void GapFetcher::send_fetch() {
   if (const DiskHealth health = replica_.get_disk().store.get_health();
       permit_ && !permit_->check_space(health.used_bytes, health.capacity_bytes)) {
@@ -206,11 +235,7 @@ void GapFetcher::send_fetch() {
     if (replica_.is_base_usable() && replica_.get_contiguous_index() != 0) handle_failure();
     return;
   }
-  if (!is_urgent_ && cursor_.step % sources_.size() == 0) {
-    std::ranges::stable_sort(sources_, {}, [this](DiskId source) {
-      return context_.pacer.get_source_delay(context_.map.get_disk(source).node());
-    });
-  }
+  if (!is_urgent_ && cursor_.step % sources_.size() == 0) sort_sources();
   wire::Fetch fetch;
   fetch.set_volume(replica_.get_volume());
   fetch.set_source_disk(get_source());
@@ -235,9 +260,13 @@ void GapFetcher::send_fetch() {
   } else if (const std::optional<LogRun> staging_gap = find_staging_gap()) {
     request_entries(*staging_gap);
   } else if (const auto* staging = find_continued_staging()) {
-    fetch.mutable_snapshot()->set_max_version(staging->checkpoint().max_version());
-    fetch.mutable_snapshot()->set_minimum_index(staging->checkpoint().index());
-    fetch.mutable_snapshot()->set_start_key(get_chunk_position(*staging).key);
+    wire::Fetch::SnapshotChunk& chunk = *fetch.mutable_snapshot();
+    chunk.set_max_version(staging->checkpoint().max_version());
+    chunk.set_minimum_index(staging->checkpoint().index());
+    chunk.set_start_key(get_chunk_position(*staging).key);
+    // This version is only a guess of what the base has. The digest of each chunk decides.
+    if (!base_gap_end_ || (!base_gap_end_->empty() && chunk.start_key() >= *base_gap_end_))
+      chunk.set_base_version(replica_.get_state_machine().get_min_later_version());
   } else if (cursor_.prefers_snapshot || cursor_.is_log_trimmed) {
     fetch.mutable_snapshot()->set_minimum_index(gap ? gap->first : 1);
     fetch.mutable_snapshot()->set_needs_state(true);
@@ -293,6 +322,7 @@ void GapFetcher::handle_reply(wire::FetchReply& reply) {
     }
   }
   outstanding_.reset();
+  request_next();
 }
 
 bool GapFetcher::store_entries(wire::FetchReply& reply) {
@@ -325,8 +355,12 @@ void GapFetcher::finish_entries() {
 bool GapFetcher::store_state(wire::FetchReply& reply) {
   if (replica_.is_base_usable() && reply.checkpoint().index() <= replica_.get_contiguous_index())
     return false;
+  // The chunks that are being stored belong to the snapshot that this one replaces.
+  cancel_requests();
+  is_busy_ = true;
   cursor_.starts_new_snapshot = false;
   chunk_position_.reset();
+  base_gap_end_.reset();
   replica_.start_staging(reply);
   // A commit log has no cells, and its source may have no disk to export them from (L18).
   if (is_commit_log(replica_.get_volume())) {
@@ -345,36 +379,57 @@ bool GapFetcher::store_chunk(wire::FetchReply& reply) {
   const wire::ReplicaHeader::Staging* staging = replica_.find_staging();
   if (staging == nullptr) return false;
   TWINSTORE_PROBE("resync.store_chunk");
-  const uint64_t progress_bytes = get_chunk_position(*staging).remaining_bytes - reply.remaining_bytes();
-  if (permit_) permit_->record_progress(reply.ByteSizeLong(), static_cast<int64_t>(progress_bytes));
-  // If the goal changes meanwhile, the result is never known.
-  chunk_position_.reset();
-  const ChunkPosition next_position{reply.next_key(), reply.remaining_bytes()};
-  replica_.ingest_chunk(reply, is_urgent_ ? WorkClass::kCounter : WorkClass::kResync,
-                        lifetime_.bind([this, next_position](const IngestResult& result) {
-                          finish_chunk(result, next_position);
-                        }));
+  const ChunkPosition start = get_chunk_position(*staging);
+  const ChunkPosition end{reply.next_key(), reply.remaining_bytes()};
+  if (permit_) {
+    permit_->record_progress(reply.ByteSizeLong(),
+                             static_cast<int64_t>(start.remaining_bytes - end.remaining_bytes));
+  }
+  if (!chunk_permits_.empty()) TWINSTORE_PROBE("resync.pipeline_chunk");
+  chunk_permits_.push_back(std::move(permit_));
+  chunk_position_ = end;
+  expects_chunk_ = !end.key.empty();
+  is_busy_ = false;
+  replica_.ingest_chunk(
+      reply, is_urgent_ ? WorkClass::kCounter : WorkClass::kResync,
+      lifetime_.bind([this, start, end](const IngestResult& result) { finish_chunk(result, start, end); }));
   return true;
 }
 
-void GapFetcher::finish_chunk(const IngestResult& result, ChunkPosition next_position) {
-  if (!result.is_valid || replica_.find_staging() == nullptr) return handle_failure();
+void GapFetcher::finish_chunk(const IngestResult& result, ChunkPosition start, const ChunkPosition& end) {
+  if (replica_.find_staging() == nullptr || !(result.is_valid || result.is_base_different)) {
+    cancel_requests();
+    return handle_failure();
+  }
+  if (result.is_base_different) {
+    TWINSTORE_PROBE("resync.refetch_whole_chunk");
+    cancel_requests();
+    chunk_position_ = std::move(start);
+    base_gap_end_ = end.key;
+    return request_next();
+  }
+  chunk_permits_.pop_front();
   if (result.is_complete) {
     cursor_ = {};
+    chunk_position_.reset();
     replica_.finish_staging();
-  } else {
-    if (result.durable_key) replica_.advance_staging(*result.durable_key, next_position.remaining_bytes);
-    chunk_position_ = std::move(next_position);
+  } else if (result.durable_key) {
+    replica_.advance_staging(*result.durable_key, end.remaining_bytes);
   }
-  handle_success();
+  record_progress();
+  request_next();
+}
+
+void GapFetcher::record_progress() {
+  if (!is_urgent_ && !cursor_.has_timed_out) cursor_.step -= cursor_.step % sources_.size();
+  is_stalled_ = false;
+  cursor_.is_staging_gap_trimmed = false;
 }
 
 void GapFetcher::handle_success() {
-  if (!is_urgent_ && !cursor_.has_timed_out) cursor_.step -= cursor_.step % sources_.size();
+  record_progress();
   permit_.reset();
   is_busy_ = false;
-  is_stalled_ = false;
-  cursor_.is_staging_gap_trimmed = false;
   request_next();
 }
 
@@ -382,6 +437,7 @@ void GapFetcher::handle_failure() {
   outstanding_.reset();
   permit_.reset();
   is_busy_ = false;
+  expects_chunk_ = false;
   if (++cursor_.step < 2 * sources_.size()) return;
   // In a recovery the sources do not advance, so they may never reach the index of a snapshot that was
   // begun from a copy that is now lost.

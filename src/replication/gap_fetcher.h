@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <vector>
 
 #include "replication/replica.h"
@@ -10,6 +11,9 @@ namespace twinstore {
 // Closes a replica's gap from other copies, one request at a time: from their logs, or from a snapshot
 // when the replica is empty or the logs are trimmed. Its progress is stored in the replica, so it resumes
 // after a change of source or epoch and after a restart. It also paces the replay of the replica's own log.
+//
+// A snapshot's next chunk is fetched while the previous one is stored. Its chunks leave out the cells that
+// the replica's old base has.
 class GapFetcher {
  public:
   GapFetcher(const NodeContext& context, Replica& replica) : context_(context), replica_(replica) {}
@@ -55,13 +59,19 @@ class GapFetcher {
   void send_outstanding();
   // Repeats a refused fetch of entries at a disk that may have taken only the log. False if none is left.
   bool try_next_log_holder();
+  void sort_sources();
+  // Also forgets the chunks that are being stored.
+  void cancel_requests();
   void handle_failure();
   void handle_success();
+  void record_progress();
   bool store_entries(wire::FetchReply& reply);
   void finish_entries();
   bool store_state(wire::FetchReply& reply);
   bool store_chunk(wire::FetchReply& reply);
-  void finish_chunk(const IngestResult& result, ChunkPosition next_position);
+  void finish_chunk(const IngestResult& result, ChunkPosition start, const ChunkPosition& end);
+  // Whether the chunks that are being stored allow another request.
+  [[nodiscard]] bool can_request() const;
   [[nodiscard]] ChunkPosition get_chunk_position(const wire::ReplicaHeader::Staging& staging) const;
   // The entries between the contiguous ones and the last.
   [[nodiscard]] LogIndex get_backlog() const;
@@ -82,9 +92,16 @@ class GapFetcher {
   bool is_urgent_ = false;
 
   Cursor cursor_;
-  // After the chunks that the store has accepted. If empty, the snapshot continues after the durable ones.
+  // After the chunks that the store was given. If empty, the snapshot continues after the durable ones.
   std::optional<ChunkPosition> chunk_position_;
-  // Set from the request for a permit until the reply is stored.
+  // One for each chunk that is being stored, oldest first. It is null if the fetch was urgent.
+  std::deque<std::unique_ptr<ResyncPermit>> chunk_permits_;
+  // The latest reply was a chunk, and not the last.
+  bool expects_chunk_ = false;
+  // The end of the latest chunk whose cells the base lacked; empty for the last. The chunks before it are
+  // fetched whole.
+  std::optional<std::string> base_gap_end_;
+  // Set from the request for a permit until the reply is stored, or the store is given its chunk.
   bool is_busy_ = false;
   bool is_stalled_ = false;
   std::unique_ptr<ResyncPermit> permit_;

@@ -293,6 +293,7 @@ void Replica::start_staging(wire::FetchReply& state) {
   wire::ReplicaHeader::Staging& staging = *header_.mutable_staging();
   *staging.mutable_checkpoint() = std::move(*state.mutable_checkpoint());
   staging.set_consistent_index(state.newest_index());
+  staging.set_total_bytes(state.remaining_bytes());
   advance_staging("", state.remaining_bytes());
 }
 

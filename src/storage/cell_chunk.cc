@@ -36,6 +36,12 @@ bool is_compressible(std::string_view value) {
   return ZSTD_isError(compress_bytes(value.substr(value.size() / 2, kSampleBytes), output)) == 0;
 }
 
+using Fingerprint = uint16_t;
+
+uint64_t hash_cell(std::string_view key, uint64_t value_checksum) {
+  return compute_checksum(key, value_checksum);
+}
+
 tl::unexpected<Error> make_damage_error(std::string_view part) {
   return make_error(ErrorCode::kDataLoss, "a chunk of cells has {}", part);
 }
@@ -59,6 +65,21 @@ void ChunkWriter::add_large_cell(std::string_view key, std::string_view value, u
   append_integer(records_, checksum);
 }
 
+void ChunkWriter::add_base_cell(std::string_view key, uint64_t checksum) {
+  const uint64_t hash = hash_cell(key, checksum);
+  append_integer(fingerprints_, static_cast<Fingerprint>(hash));
+  base_digest_ += hash;
+}
+
+bool BaseMatcher::try_match_cell(std::string_view key, uint64_t checksum) {
+  const uint64_t hash = hash_cell(key, checksum);
+  ByteReader reader(fingerprints_);
+  if (reader.read_integer<Fingerprint>() != static_cast<Fingerprint>(hash)) return false;
+  fingerprints_ = reader.get_remainder();
+  digest_ -= hash;
+  return true;
+}
+
 std::string ChunkWriter::finish(const ChunkRange& range) {
   const size_t value_bytes = chunk_.size();
   const size_t record_bytes = compresses_ ? records_.size() : 0;
@@ -67,7 +88,8 @@ std::string ChunkWriter::finish(const ChunkRange& range) {
     const auto output = std::make_unique_for_overwrite<char[]>(max_size);  // NOLINT(modernize-avoid-c-arrays)
     const size_t size = compress_bytes(records_, {output.get(), max_size});
     TWINSTORE_CHECK(ZSTD_isError(size) == 0);
-    chunk_.reserve(value_bytes + size + range.start_key.size() + range.next_key.size() + (2 * kFooterBytes));
+    chunk_.reserve(value_bytes + size + fingerprints_.size() + range.start_key.size() +
+                   range.next_key.size() + (3 * kFooterBytes));
     chunk_.append(output.get(), size);
   } else if (chunk_.empty()) {
     chunk_ = std::move(records_);
@@ -75,6 +97,8 @@ std::string ChunkWriter::finish(const ChunkRange& range) {
     chunk_ += records_;
   }
   const size_t stored_bytes = chunk_.size() - value_bytes;
+  append_sized_bytes(chunk_, fingerprints_);
+  append_integer(chunk_, base_digest_);
   append_sized_bytes(chunk_, range.start_key);
   append_sized_bytes(chunk_, range.next_key);
   append_integer<uint8_t>(chunk_, range.is_last ? 1 : 0);
@@ -93,6 +117,8 @@ Result<ChunkReader> ChunkReader::open(std::string_view chunk) {
   reader.stored_records_ = body.read_bytes(footer.read_integer<uint32_t>());
   reader.record_bytes_ = footer.read_integer<uint32_t>();
   if (footer.read_integer<uint64_t>() != checksum) return make_damage_error("a wrong checksum");
+  reader.fingerprints_ = body.read_sized_bytes();
+  reader.base_digest_ = body.read_integer<uint64_t>();
   reader.range_ = {std::string(body.read_sized_bytes()), std::string(body.read_sized_bytes()),
                    body.read_integer<uint8_t>() != 0};
   if (!body.is_valid()) return make_damage_error("no key range");

@@ -28,6 +28,8 @@ class ChunkWriter {
   void add_cell(std::string_view key, std::string_view value);
   // `checksum` is that of `value`, which bypasses compression unless a sample of it is compressible.
   void add_large_cell(std::string_view key, std::string_view value, uint64_t checksum);
+  // For a cell that the receiver takes from its base. `checksum` is that of the value.
+  void add_base_cell(std::string_view key, uint64_t checksum);
   std::string finish(const ChunkRange& range);
 
  private:
@@ -36,6 +38,30 @@ class ChunkWriter {
   // Starts with the values that bypass compression.
   std::string chunk_;
   std::string records_;
+  std::string fingerprints_;
+  uint64_t base_digest_ = 0;
+};
+
+// Selects the cells of a base that a chunk expects there, and checks them against its digest.
+//
+// The fingerprints only tell which cells the source has deleted or changed. Such a cell has the next
+// fingerprint by chance once in 65,536 times, which the digest then reveals.
+class BaseMatcher {
+ public:
+  BaseMatcher(std::string_view fingerprints, uint64_t digest)
+      : fingerprints_(fingerprints), digest_(digest) {}
+
+  // Call it for the base's cells in the chunk's range, in ascending order, while expects_cell(). Returns
+  // whether the cell belongs to the chunk. `checksum` is that of the value.
+  bool try_match_cell(std::string_view key, uint64_t checksum);
+  [[nodiscard]] bool expects_cell() const { return !fingerprints_.empty(); }
+  // Whether the matched cells are exactly those of the source.
+  [[nodiscard]] bool is_complete() const { return fingerprints_.empty() && digest_ == 0; }
+
+ private:
+  // Both are of the cells that are not matched yet.
+  std::string_view fingerprints_;
+  uint64_t digest_;
 };
 
 struct ChunkCell {
@@ -55,13 +81,16 @@ class ChunkReader {
   [[nodiscard]] uint64_t get_cell_bytes() const {
     return bypassed_values_.size() + (record_bytes_ != 0 ? record_bytes_ : stored_records_.size());
   }
-  // Visits the cells in ascending order, until an error. Each cell is checked before it is visited.
+  [[nodiscard]] BaseMatcher create_matcher() const { return {fingerprints_, base_digest_}; }
+  // Visits the cells that it holds in ascending order, until an error. Each is checked before it is visited.
   Result<> read_cells(absl::FunctionRef<Result<>(const ChunkCell&)> visit) const;
 
  private:
   ChunkRange range_;
   std::string_view bypassed_values_;
   std::string_view stored_records_;
+  std::string_view fingerprints_;
+  uint64_t base_digest_ = 0;
   // Before compression; 0 if they are not compressed.
   uint32_t record_bytes_ = 0;
 };

@@ -331,9 +331,7 @@ Result<CellPage> CellDatabase::scan(const CellScan& scan, const CellSnapshot* sn
   if (range.start >= range.end) return CellPage{.is_last = true};
   const ReadPins::Pin pin(read_pins_, scan.space);
   const uint64_t skipped_count = count_skipped_deletions();
-  ParkedCursors* parked = snapshot != nullptr ? snapshot->find_parked_cursors(scan.space) : nullptr;
-  std::unique_ptr<RowCursor> cursor = parked != nullptr ? parked->take_cursor(range) : nullptr;
-  if (!cursor) cursor = create_cursor(scan.space, range, snapshot);
+  std::unique_ptr<RowCursor> cursor = resume_cursor(scan.space, range, snapshot);
   ValueReader reader(values_.get_directory(), scan.space);
   CellPage page;
   size_t total_bytes = 0;
@@ -359,10 +357,10 @@ Result<CellPage> CellDatabase::scan(const CellScan& scan, const CellSnapshot* sn
         {range.start, page.is_last ? range.end : std::string(cursor->get_row().key)},
         count - std::min<uint64_t>(count, page.cells.size() + consumed_count));
   }
-  if (parked != nullptr && !page.is_last &&
-      (consumed_count > 0 || total_bytes >= ParkedCursors::kMinPageBytes))
-    parked->add_cursor(std::move(cursor),
-                       {encode_row_key(kCellKeyTag, page.cells.back().first + '\0'), range.end});
+  if (!page.is_last && (consumed_count > 0 || total_bytes >= ParkedCursors::kMinPageBytes)) {
+    park_cursor(scan.space, {encode_row_key(kCellKeyTag, page.cells.back().first + '\0'), range.end},
+                snapshot, std::move(cursor));
+  }
   return page;
 }
 
@@ -381,6 +379,19 @@ std::unique_ptr<RowCursor> CellDatabase::create_cursor(CellSpace space, const En
     return part->second->generation->create_cursor(range, &part->second->rows);
   }
   return std::make_unique<MergingCursor>(RowCursors(), false);
+}
+
+std::unique_ptr<RowCursor> CellDatabase::resume_cursor(CellSpace space, const EncodedKeyRange& range,
+                                                       const CellSnapshot* snapshot) {
+  ParkedCursors* parked = snapshot != nullptr ? snapshot->find_parked_cursors(space) : nullptr;
+  std::unique_ptr<RowCursor> cursor = parked != nullptr ? parked->take_cursor(range) : nullptr;
+  return cursor ? std::move(cursor) : create_cursor(space, range, snapshot);
+}
+
+void CellDatabase::park_cursor(CellSpace space, EncodedKeyRange range, const CellSnapshot* snapshot,
+                               std::unique_ptr<RowCursor> cursor) {
+  if (ParkedCursors* parked = snapshot != nullptr ? snapshot->find_parked_cursors(space) : nullptr)
+    parked->add_cursor(std::move(cursor), std::move(range));
 }
 
 Result<ValueIndexSummary> CellDatabase::read_value_index(CellSpace space) {

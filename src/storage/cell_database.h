@@ -116,6 +116,12 @@ class CellDatabase {
   // Over the rows as tables hold them, without deletions.
   std::unique_ptr<RowCursor> create_cursor(CellSpace space, const EncodedKeyRange& range,
                                            const CellSnapshot* snapshot = nullptr);
+  // Like create_cursor(), but takes one that park_cursor() has left at the start of `range`, if there is one.
+  std::unique_ptr<RowCursor> resume_cursor(CellSpace space, const EncodedKeyRange& range,
+                                           const CellSnapshot* snapshot);
+  // See ParkedCursors::add_cursor(). Without `snapshot` it only destroys the cursor.
+  static void park_cursor(CellSpace space, EncodedKeyRange range, const CellSnapshot* snapshot,
+                          std::unique_ptr<RowCursor> cursor);
 
   Result<ValueIndexSummary> read_value_index(CellSpace space);
   Result<> flush_generation(Generation& generation);

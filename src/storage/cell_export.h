@@ -4,7 +4,8 @@
 
 namespace twinstore {
 
-// See DiskStore::export_cells(). Blocks.
-Result<ExportedCells> export_cells(CellDatabase& database, const CellExport& request);
+// See DiskStore::export_cells(). `snapshot` is that of `request`. Blocks.
+Result<ExportedCells> export_cells(CellDatabase& database, const CellExport& request,
+                                   const CellSnapshot* snapshot);
 
 }  // namespace twinstore

@@ -57,6 +57,11 @@ Result<CellIngester::Outcome> CellIngester::add_chunk(std::string_view chunk) {
   if (chunk.empty()) return files_ ? finish_files() : Outcome::kBuffered;
   const Result<ChunkReader> reader = ChunkReader::open(chunk);
   if (!reader) return reject_chunk(reader.error().message);
+  const ReadPins::Pin pin(database_.get_read_pins(), get_base_space());
+  const Result<std::optional<BaseCells>> base = read_base_cells(*reader);
+  TWINSTORE_TRY_IO(database_.check_result(base));
+  if (!base->has_value()) return Outcome::kBaseDifferent;
+  const BaseCells& base_cells = base->value();
   const ChunkRange& range = reader->get_range();
   if (!progress_.add_range(range)) return reject_chunk("it does not continue the previous one");
   if (range.start_key == progress_.get_durable_key()) discard_files();
@@ -65,14 +70,56 @@ Result<CellIngester::Outcome> CellIngester::add_chunk(std::string_view chunk) {
   Result<> written;
   Result<> read;
   const auto write_cells = [&] {
-    read = reader->read_cells([&](const ChunkCell& cell) { return written = add_cell(cell); });
+    ByteReader rows(base_cells.rows);
+    ValueReader values(database_.get_values().get_directory(), get_base_space());
+    read = reader->read_cells([&](const ChunkCell& cell) {
+      written = add_base_cells(rows, cell.key, values);
+      return written = written.and_then([&] { return add_cell(cell); });
+    });
+    if (read) written = add_base_cells(rows, std::nullopt, values);
   };
-  if (!database_.get_budget().try_write(SpaceUse::kGrowth, reader->get_cell_bytes(), write_cells))
+  const uint64_t byte_count = reader->get_cell_bytes() + base_cells.byte_count;
+  if (!database_.get_budget().try_write(SpaceUse::kGrowth, byte_count, write_cells))
     return reject_chunk("the disk has no room for it");
   TWINSTORE_TRY_IO(written);
   if (!read) return reject_chunk(read.error().message);
   if (!range.is_last && !has_full_files()) return Outcome::kBuffered;
   return finish_files();
+}
+
+Result<std::optional<CellIngester::BaseCells>> CellIngester::read_base_cells(const ChunkReader& chunk) {
+  BaseMatcher matcher = chunk.create_matcher();
+  BaseCells cells;
+  if (!matcher.expects_cell()) return cells;
+  EncodedKeyRange range = get_tag_range(kCellKeyTag, chunk.get_range().start_key);
+  if (!chunk.get_range().is_last) range.end = encode_row_key(kCellKeyTag, chunk.get_range().next_key);
+  const std::unique_ptr<RowCursor> cursor = database_.create_cursor(get_base_space(), range);
+  for (; cursor->is_valid() && matcher.expects_cell(); cursor->advance()) {
+    const std::string_view key = cursor->get_cell_key();
+    const std::string_view stored = cursor->get_value();
+    if (!matcher.try_match_cell(key, compute_cell_checksum(key, stored))) continue;
+    append_sized_bytes(cells.rows, key);
+    append_sized_bytes(cells.rows, stored);
+    const std::optional<ValueReference> reference = find_reference(key, stored);
+    cells.byte_count += key.size() + (reference ? reference->extent.size : stored.size());
+  }
+  TWINSTORE_TRY_IO(cursor->get_status());
+  return matcher.is_complete() ? std::optional(std::move(cells)) : std::nullopt;
+}
+
+Result<> CellIngester::add_base_cells(ByteReader& rows, std::optional<std::string_view> end_key,
+                                      ValueReader& values) {
+  while (!rows.get_remainder().empty()) {
+    if (end_key && ByteReader(rows).read_sized_bytes() >= *end_key) break;
+    ChunkCell cell{.key = rows.read_sized_bytes(), .value = rows.read_sized_bytes()};
+    if (const std::optional<ValueReference> reference = find_reference(cell.key, cell.value)) {
+      const Result<std::string_view> value = values.read_uncached(reference->extent);
+      TWINSTORE_TRY_IO(database_.check_result(value));
+      cell = {cell.key, *value, reference->extent.checksum};
+    }
+    TWINSTORE_TRY_IO(add_cell(cell));
+  }
+  return {};
 }
 
 bool CellIngester::has_full_files() const {

@@ -12,6 +12,7 @@ class CellIngester {
  public:
   enum class Outcome : uint8_t {
     kInvalid,
+    kBaseDifferent,
     kBuffered,
     kFilesReady,
     // Earlier writes must be flushed before the files are ingested.
@@ -29,7 +30,19 @@ class CellIngester {
 
  private:
   struct Files;
+  // Rows of the previous generation.
+  struct BaseCells {
+    // Each cell's key and what the tables hold for it, as sized bytes.
+    std::string rows;
+    // With their large values.
+    uint64_t byte_count = 0;
+  };
 
+  [[nodiscard]] CellSpace get_base_space() const { return {space_.volume, space_.generation - 1}; }
+  // Empty if the previous generation lacks one of the cells that `chunk` expects there.
+  Result<std::optional<BaseCells>> read_base_cells(const ChunkReader& chunk);
+  // Moves those of `rows` that precede `end_key` into the files, or all.
+  Result<> add_base_cells(ByteReader& rows, std::optional<std::string_view> end_key, ValueReader& values);
   Result<> add_cell(const ChunkCell& cell);
   [[nodiscard]] bool has_full_files() const;
   Result<Outcome> finish_files();

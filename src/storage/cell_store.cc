@@ -201,10 +201,13 @@ void CellStore::read_head(CellSpace space, std::string key, WorkClass work_class
       std::move(done));
 }
 
+const CellSnapshot* CellStore::find_handle(const StoreSnapshot* snapshot, CellSpace space) const {
+  return snapshot != nullptr ? dynamic_cast<const SnapshotOwner&>(*snapshot).get_handle(database_, space)
+                             : nullptr;
+}
+
 void CellStore::scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done) {
-  const CellSnapshot* handle =
-      scan.snapshot ? dynamic_cast<const SnapshotOwner&>(*scan.snapshot).get_handle(database_, scan.space)
-                    : nullptr;
+  const CellSnapshot* handle = find_handle(scan.snapshot.get(), scan.space);
   const VolumeId volume = scan.space.volume;
   std::function<void(CellPage)> on_page = [cancellation = scan.cancellation,
                                            done = std::move(done)](CellPage page) {

@@ -31,6 +31,9 @@ class CellStore {
                  std::function<void(std::optional<CellHead>)> done);
   void scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done);
 
+  // Null if `snapshot` is. It must have captured `space`.
+  [[nodiscard]] const CellSnapshot* find_handle(const StoreSnapshot* snapshot, CellSpace space) const;
+
   // The disk reads of counters since the previous call.
   std::map<VolumeId, ReadCost> take_read_costs() { return std::exchange(read_costs_, {}); }
 

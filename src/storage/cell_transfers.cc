@@ -24,10 +24,11 @@ WorkQueue& CellTransfers::get_queue(WorkClass work_class) {
 
 void CellTransfers::export_cells(CellExport request, WorkClass work_class,
                                  std::function<void(ExportedCells)> done) {
+  const CellSnapshot* snapshot = cells_.find_handle(request.snapshot.get(), request.space);
   executor_.execute(
       get_queue(work_class), work_class,
-      [database = database_, request = std::move(request)] {
-        return twinstore::export_cells(*database, request);
+      [database = database_, request = std::move(request), snapshot] {
+        return twinstore::export_cells(*database, request, snapshot);
       },
       std::move(done));
 }
@@ -58,7 +59,8 @@ void CellTransfers::start_chunk(CellSpace space) {
         if (outcome == kFilesReady) return ingest_files();
         if (outcome == kFirstFilesReady)
           return cells_.flush({space.volume}, ingestions_.at(space).lifetime.bind(ingest_files));
-        finish_chunk(space, {.is_valid = outcome == kBuffered});
+        finish_chunk(space,
+                     {.is_valid = outcome == kBuffered, .is_base_different = outcome == kBaseDifferent});
       }));
 }
 

@@ -104,18 +104,27 @@ struct CellPage {
 };
 
 struct CellExport {
-  // `cell` may be only the head.
+  // In these two, `cell` may be only the head. Its version is its first 8 bytes, as a big-endian number.
   [[nodiscard]] bool omits_cell(std::string_view cell) const {
     return max_version != 0 && ByteReader(cell).read_integer<uint64_t>() > max_version;
+  }
+  [[nodiscard]] bool expects_in_base(std::string_view cell) const {
+    const auto version = ByteReader(cell).read_integer<uint64_t>();
+    return version != 0 && version < base_version;
   }
 
   CellSpace space;
   std::string start_key;
   // The export stops after the cell with which it has read this many bytes. With 0 it only estimates.
   size_t max_bytes = 0;
-  // Omits the cells whose first 8 bytes, as a big-endian number, are higher. 0 omits none.
+  // Omits the cells with a higher version. 0 omits none.
   uint64_t max_version = 0;
+  // The receiver probably has the cells with a lower version, so the chunk has only their fingerprints and
+  // their digest. See ingest_cells().
+  uint64_t base_version = 0;
   bool compresses = true;
+  // Null reads the latest cells. With a snapshot, consecutive chunks are one sequential read.
+  std::shared_ptr<const StoreSnapshot> snapshot;
 };
 
 struct ExportedCells {
@@ -124,15 +133,17 @@ struct ExportedCells {
   // Where the next chunk starts, unless no cell follows.
   std::string next_key;
   bool is_last = false;
-  // The size of the chunk's keys and values before compression.
+  // The size of the keys and values that the chunk holds, before compression.
   uint64_t cell_bytes = 0;
   // The approximate stored bytes from `next_key` on.
   uint64_t remaining_bytes = 0;
 };
 
 struct IngestResult {
-  // If false, the chunks since the last `durable_key` are discarded.
+  // If false, the chunks since the last `durable_key` are discarded, unless `is_base_different`.
   bool is_valid = false;
+  // The previous generation lacks cells that the chunk expects there. The chunks before it are kept.
+  bool is_base_different = false;
   // Set if all cells below this key have now become visible and durable.
   std::optional<std::string> durable_key;
   // The last chunk is visible and durable, with all before it.
@@ -254,8 +265,8 @@ class DiskStore {
                          std::function<void(std::optional<CellHead>)> done) = 0;
   virtual void scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done) = 0;
 
-  // Reads the latest cells into a chunk. Unless `work_class` is kCounter, this method and the next one do
-  // their work on threads of low priority.
+  // Reads cells into a chunk, and may omit expired ones. Unless `work_class` is kCounter, this method and the
+  // next one do their work on threads of low priority.
   virtual void export_cells(CellExport request, WorkClass work_class,
                             std::function<void(ExportedCells)> done) = 0;
   // Stores an exported chunk in `space`, which write() must not change meanwhile. The callbacks of one space
@@ -265,7 +276,8 @@ class DiskStore {
   // A chunk that does not continue the previous one must start at "" or at an earlier `durable_key`, and
   // replaces every cell from there on. A chunk that is damaged or does not fit is invalid, with all that wait
   // behind it. So are those that wait when `space` is deleted. An empty `chunk` makes the earlier ones
-  // durable now.
+  // durable now. The cells of which a chunk has only fingerprints are copied from the generation before
+  // `space`.
   virtual void ingest_cells(CellSpace space, std::string chunk, WorkClass work_class,
                             std::function<void(IngestResult)> done) = 0;
 

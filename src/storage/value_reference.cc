@@ -61,6 +61,11 @@ std::optional<ValueReference> find_reference(std::string_view key, std::string_v
   return reference;
 }
 
+uint64_t compute_cell_checksum(std::string_view key, std::string_view stored) {
+  const std::optional<ValueReference> reference = find_reference(key, stored);
+  return reference ? reference->extent.checksum : compute_checksum(stored);
+}
+
 void summarize_cell(std::string& cell) {
   if (cell.size() >= kMinLargeValueBytes) cell = encode_summary(make_cell_head(cell), compute_checksum(cell));
 }

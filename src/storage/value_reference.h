@@ -46,6 +46,9 @@ std::string encode_reference(const ValueExtent& extent, std::string_view value);
 // `stored` is what a table holds for the cell `key`. Empty if that is the value itself.
 std::optional<ValueReference> find_reference(std::string_view key, std::string_view stored);
 
+// That of the cell's value, for which `stored` may be a reference.
+uint64_t compute_cell_checksum(std::string_view key, std::string_view stored);
+
 // Replaces a cell of at least kMinLargeValueBytes by its head, size and checksum, which compare as it does.
 void summarize_cell(std::string& cell);
 // If `stored` refers to such a cell, replaces it by that cell's summary and returns true.

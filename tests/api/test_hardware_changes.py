@@ -103,6 +103,15 @@ class HardwareChangeTest(MaintenanceTestCase):
         self.run_command("node remove south-04")
         self.write_records("after-removal")
 
+    def test_repair_priority_is_stored_for_each_keyspace(self) -> None:
+        self.assertIn("Dry run", self.run_command("keyspace set-repair-priority south low --dry-run"))
+        self.run_command("keyspace set-repair-priority north high")
+        self.assertIn("photos", self.run_command("keyspace set-repair-priority photos low", exit_code=1))
+        priorities = {volume["keyspace"]: volume["repairPriority"] for volume in self.get_status()["volumes"]}
+        self.assertEqual(priorities["north"], "REPAIR_PRIORITY_HIGH")
+        self.assertEqual(priorities["south"], "REPAIR_PRIORITY_NORMAL")
+        self.assertIn("Repair priority: high", self.run_command("volume show 1"))
+
     def test_requests_wait_for_the_volumes_of_a_new_keyspace(self) -> None:
         # While a disk has just gone down, the controller delays new volumes.
         self.inject_faults("kill", "node:north-02")

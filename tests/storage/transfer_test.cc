@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "storage/cell_chunk.h"
 #include "storage/encoding.h"
 #include "tests/storage/store_fixture.h"
 
@@ -13,6 +14,9 @@ namespace {
 constexpr CellSpace kSource{1, 0};
 constexpr CellSpace kTarget{2, 1};
 constexpr size_t kChunkBytes = 1 << 20;
+// Above those of write_mixed_cells().
+constexpr uint64_t kBaseVersion = 20'000;
+const CellExport kDifferences{.space = kSource, .max_bytes = kChunkBytes, .base_version = kBaseVersion};
 
 class TransferTest : public StoreFixture {
  protected:
@@ -64,6 +68,29 @@ class TransferTest : public StoreFixture {
     std::string key;
     for (const IngestResult& result : results) key = result.durable_key.value_or(key);
     return key;
+  }
+
+  // Writes `cells_` as the base of the target, which has every version so far.
+  void write_base() { write_cells(kTarget.volume, cells_); }
+
+  // Overwrites, deletes and inserts one in 100 of the source's cells each, with photos among them.
+  void change_scattered_cells() {
+    CellMap changes;
+    for (int index = 0; index < 10'000; index += 100) {
+      const int offset = index % 3000 == 0 ? 0 : 1 + (index / 100);
+      const std::string key = fmt::format("{:05}", index + (offset % 100));
+      changes[key] = encode_integer(kBaseVersion) + generate_bytes(index + 50'000, cells_[key]->size() - 8);
+      changes[fmt::format("{:05}", (index + 100 + (7 * offset % 100)) % 10'000)] = std::nullopt;
+      changes[key + "+"] = encode_integer(kBaseVersion) + generate_bytes(index + 60'000, 300);
+    }
+    write_cells(kSource.volume, changes);
+    cells_ = scan_cells({.space = kSource});
+  }
+
+  static size_t sum_bytes(const std::vector<ExportedCells>& chunks) {
+    size_t bytes = 0;
+    for (const ExportedCells& chunk : chunks) bytes += chunk.bytes.size();
+    return bytes;
   }
 
   void lose_power() {
@@ -162,6 +189,73 @@ TEST_F(TransferTest, OmitsCellsAboveMaxVersion) {
   ingest_chunks(export_chunks({.space = kSource, .max_bytes = kChunkBytes, .max_version = 5000}));
   absl::erase_if(cells_, [](const auto& cell) { return cell.first >= "05000"; });
   EXPECT_TRUE(scan_cells({.space = kTarget}) == cells_);
+}
+
+TEST_F(TransferTest, SendsOnlyWhatTheBaseLacks) {
+  write_mixed_cells();
+  write_base();
+  const CellMap base = cells_;
+  change_scattered_cells();
+  const auto chunks = export_chunks(kDifferences);
+  EXPECT_LT(sum_bytes(chunks), sum_bytes(export_chunks()) / 20);
+  EXPECT_TRUE(ingest_chunks(chunks).back().is_complete);
+  EXPECT_TRUE(scan_cells({.space = {kTarget.volume, 0}}) == base);
+  get_store().write({.space = kTarget, .dropped_generation = 0, .header = "new"}, [] {});
+  wait_for_task([this](Task done) { get_store().flush(kTarget.volume, std::move(done)); });
+  run_loop_for(5 * options_.reclaim_interval);
+  lose_power();
+  EXPECT_TRUE(scan_cells({.space = kTarget}) == cells_);
+}
+
+TEST_F(TransferTest, BaseThatLacksACellRejectsOnlyThatChunk) {
+  write_mixed_cells();
+  const auto chunks = export_chunks(kDifferences);
+  ASSERT_GE(chunks.size(), 4);
+  const std::string& key = chunks.at(1).next_key;
+  for (const CellValue& cell : {CellValue(), CellValue(*cells_[key] + "x")}) {
+    write_base();
+    write_cells(kTarget.volume, {{key, cell}});
+    const auto results = ingest_chunks(chunks);
+    for (size_t index = 0; index < results.size(); ++index) EXPECT_EQ(results[index].is_valid, index < 2);
+    EXPECT_TRUE(results.at(2).is_base_different);
+    const ExportedCells whole = export_chunk({.space = kSource, .start_key = key, .max_bytes = kChunkBytes});
+    CellExport rest = kDifferences;
+    rest.start_key = whole.next_key;
+    EXPECT_TRUE(ingest_chunks({&whole, 1}).back().is_valid);
+    EXPECT_TRUE(ingest_chunks(export_chunks(rest)).back().is_complete);
+    EXPECT_TRUE(scan_cells({.space = kTarget}) == cells_);
+  }
+}
+
+TEST(BaseMatcherTest, R2DigestRevealsACellWithTheSameFingerprint) {
+  ChunkWriter writer(false, 0);
+  writer.add_base_cell("key", 0);
+  const std::string chunk = writer.finish({.is_last = true});
+  const ChunkReader reader = ChunkReader::open(chunk).value();
+  BaseMatcher matcher = reader.create_matcher();
+  for (uint64_t checksum = 1; !matcher.try_match_cell("key", checksum);) ++checksum;
+  EXPECT_FALSE(matcher.is_complete());
+  matcher = reader.create_matcher();
+  EXPECT_TRUE(matcher.try_match_cell("key", 0) && matcher.is_complete());
+}
+
+TEST_F(TransferTest, BaseNeedNotHaveTheExpiredCellsOfTheSource) {
+  const std::string key = kExpiringKeyPrefix + std::string("id");
+  write_cells(kSource.volume, {{key, encode_integer<uint64_t>(5)}, {key + "2", encode_integer<uint64_t>(6)}});
+  write_cells(kTarget.volume, {{key + "2", encode_integer<uint64_t>(6)}});
+  get_store().set_expiry_timestamp(6);
+  EXPECT_TRUE(ingest_chunks(export_chunks(kDifferences)).back().is_complete);
+  EXPECT_EQ(read_cell(kTarget, key + "2"), encode_integer<uint64_t>(6));
+}
+
+TEST_F(TransferTest, ChunksOfASnapshotIgnoreLaterWrites) {
+  write_mixed_cells();
+  const auto snapshot = wait_for_value<std::shared_ptr<const StoreSnapshot>>(
+      [&](auto done) { get_store().create_snapshot(kSource, done); });
+  const CellMap expected = cells_;
+  change_scattered_cells();
+  ingest_chunks(export_chunks({.space = kSource, .max_bytes = kChunkBytes, .snapshot = snapshot}));
+  EXPECT_TRUE(scan_cells({.space = kTarget}) == expected);
 }
 
 TEST_F(TransferTest, ResumesAfterPowerLossAndReplacesWhatFollows) {

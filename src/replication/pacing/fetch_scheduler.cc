@@ -14,16 +14,16 @@ constexpr Duration kSpaceWaitReportDelay = 15s;
 constexpr double kMaxSpaceWaitFraction = 0.94;
 // A copy that has not asked for this long has left its disk.
 constexpr Duration kSpaceWaitExpiry = 2s;
+// The average of the storing time covers about this many fetches.
+constexpr int kStoringSampleCount = 8;
 
-// 0 until `progress` has a sample that can predict `queued_bytes`. A few small replies measure the round
-// trip, not the throughput.
-double estimate_rate(const RateMeter& progress, ResyncPath path, uint64_t queued_bytes, Time now) {
-  constexpr uint64_t kSufficientSampleBytes = 256 << 10;
+// A few small replies measure the round trip, not the throughput.
+constexpr uint64_t kSufficientSampleBytes = 256 << 10;
+
+// 0 until `progress` has a sample that can predict `queued_bytes`.
+double estimate_rate(const RateMeter& progress, uint64_t queued_bytes, Time now) {
   constexpr uint64_t kMaxExtrapolationFactor = 16;
-  // The rate on the link also predicts the queues of other nodes, which may be far longer.
-  const uint64_t required_bytes =
-      path == ResyncPath::kLink ? kSufficientSampleBytes
-                                : std::min(kSufficientSampleBytes, queued_bytes / kMaxExtrapolationFactor);
+  const uint64_t required_bytes = std::min(kSufficientSampleBytes, queued_bytes / kMaxExtrapolationFactor);
   return progress.get_sampled_bytes() >= required_bytes ? progress.get_rate(now) : 0;
 }
 
@@ -39,12 +39,17 @@ class FetchScheduler::Permit final : public ResyncPermit {
     if (path_.active.size() == 1) path_.progress.start_transfer(start_time_);
   }
   ~Permit() override {
+    if (reply_time_) {
+      const Duration excess = (scheduler_.runtime_.now() - *reply_time_) - (*reply_time_ - start_time_);
+      scheduler_.excess_storing_time_ += (excess - scheduler_.excess_storing_time_) / kStoringSampleCount;
+    }
     path_.active.erase(demand_);
     scheduler_.schedule_grants();
   }
 
   void record_progress(size_t reply_bytes, int64_t progress_bytes) override {
     scheduler_.fetched_bytes_ += reply_bytes;
+    if (demand_->total_bytes != 0) reply_time_ = scheduler_.runtime_.now();
     path_.progress.add_bytes(progress_bytes, start_time_, scheduler_.runtime_.now());
   }
 
@@ -57,12 +62,15 @@ class FetchScheduler::Permit final : public ResyncPermit {
   Path& path_;
   const std::list<ResyncDemand>::iterator demand_;
   const Time start_time_;
+  // Of a chunk.
+  std::optional<Time> reply_time_;
 };
 
 FetchScheduler::Rank FetchScheduler::get_rank(const ResyncDemand& demand) {
   return {demand.missing_entry_count != 0,
           demand.full_copy_count,
           demand.full_site_count,
+          get_repair_rank(demand.priority),
           demand.missing_entry_count.value_or(std::numeric_limits<LogIndex>::max()),
           !demand.awaits_failback,
           demand.volume};
@@ -93,8 +101,10 @@ bool FetchScheduler::has_free_slot(const ResyncDemand& demand) const {
   int disk_count = 0;
   for (const ResyncDemand& other : paths_[static_cast<size_t>(demand.path)].active) {
     if (must_yield && other.full_copy_count > 1) return false;
-    // A source may keep the fetches of safer volumes waiting for long.
-    if (other.full_copy_count > demand.full_copy_count) continue;
+    // A source may keep the fetches of safer volumes and of lower priorities waiting for long.
+    if (std::pair(other.full_copy_count, get_repair_rank(other.priority)) >
+        std::pair(demand.full_copy_count, get_repair_rank(demand.priority)))
+      continue;
     ++node_count;
     if (other.target == demand.target) ++disk_count;
   }
@@ -131,12 +141,24 @@ void FetchScheduler::grant_permits() {
   }
 }
 
-wire::RepairReport FetchScheduler::make_report() const {
+std::vector<ResyncDemand> FetchScheduler::list_demands() const {
+  std::map<std::pair<VolumeId, DiskId>, ResyncDemand> latest;
+  const auto add_demand = [&](const ResyncDemand& demand) {
+    latest[{demand.volume, demand.target}] = demand;
+  };
+  for (const Path& path : paths_) std::ranges::for_each(path.active, add_demand);
+  for (const auto& [rank, entry] : waiting_) add_demand(entry.first);
   std::vector<ResyncDemand> demands;
-  for (const Path& path : paths_) demands.insert(demands.end(), path.active.begin(), path.active.end());
-  for (const auto& [rank, entry] : waiting_) demands.push_back(entry.first);
-  std::ranges::sort(demands, {}, get_rank);
+  demands.reserve(latest.size());
+  for (const auto& [copy, demand] : latest) demands.push_back(demand);
+  std::ranges::stable_sort(demands, {}, get_rank);
+  return demands;
+}
+
+wire::RepairReport FetchScheduler::make_report() const {
+  const std::vector<ResyncDemand> demands = list_demands();
   wire::RepairReport report;
+  report.set_is_limited_by_storing(!demands.empty() && excess_storing_time_ > 0ns);
   std::array<uint64_t, kResyncPathCount> total_bytes{};
   for (const ResyncDemand& demand : demands)
     total_bytes[static_cast<size_t>(demand.path)] += demand.remaining_bytes;
@@ -147,15 +169,21 @@ wire::RepairReport FetchScheduler::make_report() const {
     copy.set_volume(demand.volume);
     copy.set_disk(demand.target);
     copy.set_remaining_bytes(demand.remaining_bytes);
+    copy.set_total_bytes(demand.total_bytes);
     const auto index = static_cast<size_t>(demand.path);
-    const double rate =
-        estimate_rate(paths_[index].progress, demand.path, total_bytes[index], runtime_.now());
+    const RateMeter& progress = paths_[index].progress;
+    const double rate = estimate_rate(progress, total_bytes[index], runtime_.now());
     queued_bytes[index] += demand.remaining_bytes;
+    const uint64_t seconds =
+        rate > 0 ? 1 + static_cast<uint64_t>(static_cast<double>(queued_bytes[index]) / rate) : 0;
+    report.set_backlog_seconds(std::max(report.backlog_seconds(), seconds));
     if (demand.path == ResyncPath::kLink) {
       copy.set_link_priority(link_position++);
-      report.set_link_bytes_per_second(static_cast<uint64_t>(rate));
-    } else if (rate > 0) {
-      copy.set_remaining_seconds(1 + static_cast<uint64_t>(static_cast<double>(queued_bytes[index]) / rate));
+      // This rate also predicts the queues of other nodes, which may be far longer.
+      if (progress.get_sampled_bytes() >= kSufficientSampleBytes)
+        report.set_link_bytes_per_second(static_cast<uint64_t>(rate));
+    } else {
+      copy.set_remaining_seconds(seconds);
     }
   }
   for (const auto& [disk, wait] : space_waits_) {

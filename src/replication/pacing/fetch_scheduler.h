@@ -46,14 +46,16 @@ class FetchScheduler {
     Time check_time{};
   };
 
-  // Snapshot states first, since they are small and give the sizes. Then by risk. Ties go to the shortest
-  // gap, to a copy that failback waits for, and to the lowest volume, so that volumes finish one after
-  // another and all disks end at about the same time.
-  using Rank = std::tuple<bool, int, int, LogIndex, bool, VolumeId>;
+  // Snapshot states first, since they are small and give the sizes. Then by risk and by priority. Ties go
+  // to the shortest gap, to a copy that failback waits for, and to the lowest volume, so that volumes finish
+  // one after another and all disks end at about the same time.
+  using Rank = std::tuple<bool, int, int, int, LogIndex, bool, VolumeId>;
 
   static Rank get_rank(const ResyncDemand& demand);
   [[nodiscard]] bool has_free_slot(const ResyncDemand& demand) const;
   bool check_space(const ResyncDemand& demand, uint64_t used_bytes, uint64_t capacity_bytes);
+  // The latest of each copy, in order of rank.
+  [[nodiscard]] std::vector<ResyncDemand> list_demands() const;
   void schedule_grants();
   void grant_permits();
 
@@ -64,6 +66,8 @@ class FetchScheduler {
   bool is_yielding_ = false;
   bool are_grants_scheduled_ = false;
   uint64_t fetched_bytes_ = 0;
+  // A moving average over the fetches: the time to store a reply, minus the time until it had arrived.
+  Duration excess_storing_time_{};
   Lifetime lifetime_;
 };
 

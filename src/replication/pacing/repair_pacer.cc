@@ -39,6 +39,17 @@ bool has_last_copy_repair(const ClusterMap& map) {
   });
 }
 
+// Replies go by risk, and then by their keyspace's priority. The short ones that give a snapshot's size pass
+// all priorities, and those that end a repair pass the chunks of theirs.
+int rank_reply(const ClusterMap& map, const wire::Fetch& fetch) {
+  constexpr int kRanksPerRisk = 2 * (get_repair_rank(RepairPriority::kLow) + 1);
+  if (fetch.is_urgent()) return 0;
+  const int risk_rank = 1 + (fetch.is_last_copy() ? 0 : kRanksPerRisk);
+  if (fetch.snapshot().needs_state()) return risk_rank;
+  return risk_rank + (2 * get_repair_rank(get_repair_priority(map, fetch.volume()))) +
+         (fetch.has_snapshot() ? 1 : 0);
+}
+
 }  // namespace
 
 RepairPacer::RepairPacer(NodeId node, ControlOptions options, Duration heartbeat_interval, Runtime& runtime,
@@ -69,11 +80,8 @@ Duration RepairPacer::get_source_delay(NodeId source) const {
 
 void RepairPacer::send_reply(NodeId target, const wire::Fetch& fetch, wire::PeerMessage reply) {
   if (!map_.get_nodes().contains(target)) return;
-  // Within one level of risk, the short replies that end a repair or give its size pass the chunks.
-  const bool is_chunk = fetch.has_snapshot() && !fetch.snapshot().needs_state();
-  const int priority = fetch.is_urgent() ? 0 : (fetch.is_last_copy() ? 1 : 3) + (is_chunk ? 1 : 0);
   (is_remote(target) ? link_ : site_)
-      .sender.queue_reply(target, map_.get_node(target).peer_address(), priority,
+      .sender.queue_reply(target, map_.get_node(target).peer_address(), rank_reply(map_, fetch),
                           std::move(*reply.mutable_fetch_reply()));
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "cluster/repair_priority.h"
 #include "common/ids.h"
 #include "common/runtime.h"
 #include "twinstore/wire/peer.pb.h"
@@ -22,12 +23,15 @@ struct ResyncDemand {
   // The volume's risk: fewer in-sync copies go first, then fewer sites that hold one.
   int full_copy_count = 0;
   int full_site_count = 0;
+  RepairPriority priority = RepairPriority::kNormal;
   // The target is in the volume's home site, and the owner is not.
   bool awaits_failback = false;
   // The length of the gap. Empty if the replica needs the cells of a snapshot, and 0 for its state alone.
   std::optional<LogIndex> missing_entry_count;
   // An estimate of the whole gap; 0 before a snapshot's size is known.
   uint64_t remaining_bytes = 0;
+  // Of the whole snapshot, if the replica needs its cells.
+  uint64_t total_bytes = 0;
 };
 
 // Permission for one fetch or replay. Destroying it ends that, successful or not.
