@@ -367,7 +367,14 @@ void FaultInjector::destroy_disks(std::string_view name, const std::function<voi
 
 void FaultInjector::corrupt_disks() { destroy_disks("corrupt", &Disk::corrupt); }
 
-void FaultInjector::wipe_disks() { destroy_disks("emptied", &Disk::wipe); }
+void FaultInjector::wipe_disks() {
+  const Duration delay = random_.choose<Duration>({0ms, 0ms, 100ms, 500ms});
+  destroy_disks("emptied", [&](Disk& disk) {
+    disk.wipe();
+    if (delay > 0ns)
+      impair_disks("slow-to-ingest", {disk.get_id()}, [&](Disk&) { disk.delay_ingestion(delay); });
+  });
+}
 
 void FaultInjector::roll_back_disks() {
   if (images_.empty()) return;

@@ -59,6 +59,8 @@ struct DiskView {
   VolumeId out_of_space_volume = 0;
   // The node's current report, or null. Valid until the next report arrives.
   const wire::DiskReport* report = nullptr;
+  // Of the whole node, and valid as long; or null.
+  const wire::RepairReport* repairs = nullptr;
   // The map revision that the node had applied when it sent `report`.
   Revision report_revision = 0;
 };

@@ -216,6 +216,7 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
         continue;
       }
       view.disks[report.id()].report = &report;
+      view.disks[report.id()].repairs = &record->report.repairs();
       view.disks[report.id()].report_revision = record->report.map_revision();
       for (const wire::RepairReport::Copy& copy : record->report.repairs().out_of_space_copies()) {
         if (copy.disk() == report.id()) view.disks[report.id()].out_of_space_volume = copy.volume();

@@ -8,6 +8,7 @@
 #include "cluster/outvoted_copy.h"
 #include "cluster/status.h"
 #include "controller/feed_retention.h"
+#include "controller/lagging_copies.h"
 #include "controller/member_evidence.h"
 #include "controller/member_selection.h"
 #include "controller/volume_size.h"
@@ -354,8 +355,9 @@ void reconfigure(PlanContext& context, RowEditor& row, const wire::VolumeReport*
     return TWINSTORE_PROBE("controller.wait_for_report");
   const DiskCondition service =
       best_condition == DiskCondition::kCutOff ? best_condition : DiskCondition::kUp;
-  const auto [members, lacks_room, shed_disk] = select_members(context, volume, copies, service);
+  auto [members, lacks_room, shed_disk] = select_members(context, volume, copies, service);
   if (members.empty()) return;
+  move_lagging_copy(context, volume, copies, members);
   // Recovery would need the evidence of such a configuration, which would cancel the deferred fences.
   const bool are_all_fences_deferred = std::ranges::none_of(members, [&](const Copy& copy) {
     return context.map.get_disk(copy.disk).deferred_fence_uuid().empty();

@@ -8,6 +8,7 @@
 #include "cluster/cluster_map.h"
 #include "cluster/placement.h"
 #include "controller/cluster_view.h"
+#include "controller/repair_loads.h"
 #include "controller/space_ledger.h"
 
 namespace twinstore {
@@ -50,6 +51,7 @@ struct PlanContext {
   std::vector<VolumeId> dead_logs{};
   // Includes the changes planned so far.
   SpaceLedger space{map, view};
+  RepairLoads repairs{map, view};
   std::array<VolumeWithoutRoom, 2> volumes_without_room = find_volumes_without_room(map);
 };
 
