@@ -137,10 +137,10 @@ void add_drill_command(CLI::App& app) {
   command->require_subcommand(1);
   for (const auto define_drill :
        {define_site_failover_drill, define_chaos_drill, define_rebuild_storm_drill, define_resync_drill,
-        define_overload_drill, define_deferred_work_drill, define_surge_drill, define_retry_storm_drill,
-        define_report_totals_drill, define_slow_disk_drill, define_slow_node_drill, define_sick_site_drill,
-        define_silent_loss_drill, define_second_failure_drill, define_maintenance_drill,
-        define_small_sites_drill, define_controller_loss_drill})
+        define_trimmed_log_drill, define_overload_drill, define_deferred_work_drill, define_surge_drill,
+        define_retry_storm_drill, define_report_totals_drill, define_slow_disk_drill, define_slow_node_drill,
+        define_sick_site_drill, define_silent_loss_drill, define_second_failure_drill,
+        define_maintenance_drill, define_small_sites_drill, define_controller_loss_drill})
     add_drill(*command, define_drill());
 }
 

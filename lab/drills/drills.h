@@ -32,6 +32,7 @@ DrillDefinition define_maintenance_drill();
 DrillDefinition define_chaos_drill();
 DrillDefinition define_rebuild_storm_drill();
 DrillDefinition define_resync_drill();
+DrillDefinition define_trimmed_log_drill();
 DrillDefinition define_overload_drill();
 DrillDefinition define_deferred_work_drill();
 DrillDefinition define_surge_drill();

@@ -6,6 +6,8 @@ namespace twinstore {
 namespace {
 
 constexpr double kMaxResentRatio = 1.2;
+// Of the stored bytes, beyond those that changed.
+constexpr double kMaxUnchangedFraction = 0.05;
 // The share of the data that has crossed the link when a crash interrupts the rebuild.
 constexpr double kCrashFraction = 0.6;
 
@@ -33,6 +35,31 @@ void run_short_outage_scenario(Drill& drill) {
   // North missed exactly the commits that were acknowledged from one site.
   report_link_bytes(drill, "bytes changed", meter.sample().link_sent,
                     drill.get_counter_totals().two_disk_groups_bytes);
+}
+
+void run_trimmed_log_scenario(Drill& drill) {
+  fail_north(drill, "kill");
+  run_outage(drill);
+  // Each write is in at least two volume logs and two commit logs, so each disk logs twice its retention.
+  const LabOptions& lab = drill.get_options().lab;
+  const uint64_t retained_bytes =
+      (uint64_t{lab.log_retention_mib} << 20) * lab.nodes_per_site * lab.disks_per_node;
+  drill.wait_for_status("the outage to outlast the logs", [&](const v1::GetStatusResponse&) {
+    return 2 * drill.get_counter_totals().two_disk_groups_bytes >= retained_bytes;
+  });
+  ResyncMeter meter(drill);
+  rebuild_north(drill, "start");
+  const ClassResults counters = drill.get_counter_totals();
+  const uint64_t stored_bytes = drill.get_options().workload.preload_bytes + counters.committed_bytes;
+  const uint64_t sent_bytes = meter.sample().link_sent;
+  drill.report_figure("changed_percent", 100.0 * static_cast<double>(counters.two_disk_groups_bytes) /
+                                             static_cast<double>(stored_bytes));
+  drill.report_figure("resync_link_percent",
+                      100.0 * static_cast<double>(sent_bytes) / static_cast<double>(stored_bytes));
+  report_link_bytes(drill, "bytes changed and a twentieth of those stored", sent_bytes,
+                    counters.two_disk_groups_bytes +
+                        static_cast<uint64_t>(kMaxUnchangedFraction * static_cast<double>(stored_bytes)));
+  destroy_south(drill);
 }
 
 // Rebuilds an empty North, and calls `crash` midway.
@@ -116,6 +143,16 @@ DrillDefinition define_resync_drill() {
                     {"disk", make_disk_replacement_scenario("disk:north-01-d01")},
                     {"disk-group", make_disk_replacement_scenario("group:north-g1")}},
       .defaults = defaults};
+}
+
+DrillDefinition define_trimmed_log_drill() {
+  DrillOptions defaults;
+  defaults.lab.link_rtt_ms = 4;
+  defaults.lab.log_retention_mib = 1;
+  return {.name = "trimmed-log",
+          .description = "Count the bytes that a site fetches after an outage that outlasts the logs",
+          .scenarios = {{"old-disks", run_trimmed_log_scenario}},
+          .defaults = defaults};
 }
 
 }  // namespace twinstore

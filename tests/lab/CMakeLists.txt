@@ -51,6 +51,7 @@ foreach(copies 1 2)
   add_drill_test(resync.copies${copies} resync --correctness-only --copies-per-site ${copies})
 endforeach()
 
+add_drill_test(trimmed-log trimmed-log --correctness-only)
 add_drill_test(rebuild-storm.partial rebuild-storm --scenario partial --duration 1 --correctness-only)
 
 # These last a few seconds, so on a busy machine any success rate would measure its speed. One success is still required.
