@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kTimeout = 3s;
 constexpr Duration kBatchTimeout = 10s;
 constexpr int kBatchRecordCount = 100;
+constexpr size_t kSharedReadCount = 3;
+constexpr size_t kSharedWriteCount = 6;
 // How soon a client that ignores the retry delay starts again, and how often.
 constexpr Duration kStormRetryDelay = 50ms;
 constexpr int kMaxStormRetryCount = 3;
@@ -68,7 +70,38 @@ std::string CounterLoad::draw_keyspace() {
   return random_.choose(scenario_.get_cluster().get_options().keyspaces).name;
 }
 
+std::string CounterLoad::draw_shared_key(double skew) {
+  const double power = 1 - skew;
+  const auto rank = static_cast<size_t>(std::pow(
+      std::lerp(1, std::pow(options_.shared_key_count + 1, power), random_.draw_fraction()), 1 / power));
+  const std::vector<KeyspaceSpec>& keyspaces = scenario_.get_cluster().get_options().keyspaces;
+  return fmt::format("{}/shared/{}", keyspaces[rank % keyspaces.size()].name, rank);
+}
+
+void CounterLoad::start_shared_transaction(const Finish& finish) {
+  RecordingClient& client = *random_.choose(clients_);
+  v1::CommitRequest commit;
+  commit.set_transaction_id(client.get_client().generate_transaction_id());
+  std::vector<std::string> keys;
+  while (keys.size() < kSharedWriteCount) {
+    const std::string key = draw_shared_key(options_.transaction_skew);
+    if (std::ranges::count(keys, key) == 0)
+      add_unique_put(commit, keys.emplace_back(key), options_.value_bytes);
+  }
+  commit.set_outcome_key(keys.front());
+  commit.set_attempt(1);
+  keys.resize(kSharedReadCount);
+  const auto add_conditions = [commit](const v1::GetResponse& response) {
+    v1::CommitRequest conditional = commit;
+    for (const v1::Record& record : response.records())
+      add_condition(conditional, record.key(), record.version());
+    return conditional;
+  };
+  run_transaction(client, keys, add_conditions, finish);
+}
+
 void CounterLoad::start_transaction(const Finish& finish) {
+  if (options_.shared_key_count > 0) return start_shared_transaction(finish);
   RecordingClient& client = *random_.choose(clients_);
   const std::string prefix = fmt::format("{}/{{c{}}}/", draw_keyspace(), call_count_);
   const std::vector keys = {prefix + "license", prefix + "receipt"};
@@ -84,21 +117,29 @@ void CounterLoad::start_transaction(const Finish& finish) {
   }
   if (random_.draw_chance(options_.hot_key_probability))
     add_increment(commit, scenario_.get_cluster().get_options().keyspaces.back().name + "/number", 1, true);
+  run_transaction(client, keys, [commit](const v1::GetResponse&) { return commit; }, finish);
+}
 
+void CounterLoad::run_transaction(RecordingClient& client, const std::vector<std::string>& keys,
+                                  const std::function<v1::CommitRequest(const v1::GetResponse&)>& make_commit,
+                                  const Finish& finish) {
   const Time deadline = world_.now() + kTimeout;
-  send_request<v1::GetResponse>(std::bind_front(&RecordingClient::get, &client, keys), deadline, 0,
-                                [=, this, &client](const Result<v1::GetResponse>& response) {
-                                  if (!response) return finish(&response.error());
-                                  send_request<v1::CommitResponse>(
-                                      std::bind_front(&RecordingClient::commit, &client, commit), deadline, 0,
-                                      [finish](const auto& result) { finish(find_error(result)); });
-                                });
+  send_request<v1::GetResponse>(
+      std::bind_front(&RecordingClient::get, &client, keys), deadline, 0,
+      [=, this, &client](const Result<v1::GetResponse>& response) {
+        if (!response) return finish(&response.error());
+        send_request<v1::CommitResponse>(
+            std::bind_front(&RecordingClient::commit, &client, make_commit(*response)), deadline, 0,
+            [finish](const auto& result) { finish(find_error(result)); });
+      });
 }
 
 void CounterLoad::start_lookup(const Finish& finish) {
   RecordingClient& client = *random_.choose(clients_);
   const std::string keyspace = draw_keyspace();
-  client.get({fmt::format("{}/{{c{}}}/license", keyspace, random_.draw_index(call_count_))},
+  client.get({options_.shared_key_count > 0
+                  ? draw_shared_key(options_.lookup_skew)
+                  : fmt::format("{}/{{c{}}}/license", keyspace, random_.draw_index(call_count_))},
              {.timeout = kTimeout}, [finish](const auto& result) { finish(find_error(result)); });
 }
 

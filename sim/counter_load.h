@@ -16,6 +16,11 @@ struct CounterLoadOptions {
   size_t max_photo_bytes = 600'000;
   // The share of transactions that also take the next number from one record.
   double hot_key_probability = 0;
+  // If not 0, all calls use this many shared keys, by a Zipf distribution with these exponents below 1. A
+  // transaction then reads three records and writes six, and a failed condition counts as a result.
+  int shared_key_count = 0;
+  double transaction_skew = 0;
+  double lookup_skew = 0;
   // If set, the application repeats a refused call at once, outside its client's retry budget.
   bool ignores_retry_delay = false;
 };
@@ -72,7 +77,13 @@ class CounterLoad {
                     const Completion<Response>& done);
   Finish begin_call(Counts Phase::* kind);
   std::string draw_keyspace();
+  std::string draw_shared_key(double skew);
   void start_transaction(const Finish& finish);
+  void start_shared_transaction(const Finish& finish);
+  // Reads `keys`, and sends the commit that `make_commit` returns for their records.
+  void run_transaction(RecordingClient& client, const std::vector<std::string>& keys,
+                       const std::function<v1::CommitRequest(const v1::GetResponse&)>& make_commit,
+                       const Finish& finish);
   void start_lookup(const Finish& finish);
   void start_search(const Finish& finish);
   void start_batch(const Finish& finish);

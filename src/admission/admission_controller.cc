@@ -12,12 +12,23 @@ namespace {
 constexpr double kBytesPerUnit = 2048;
 // The compaction debt at which the pressure on writes is 1. Counters would show it only once writes stall.
 constexpr double kMaxCompactionDebt = 0.6;
-constexpr Duration kCounterRetryDelay = 100ms;
+// A counter's retry delay grows while more than this share of the requests is refused. Clients that each send
+// too few requests to throttle themselves then retry less often.
+constexpr double kMaxRefusedShare = 1.0 / 3;
+constexpr Duration kMinRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 500ms;
 // In an overload, the queue at which reads and commits are refused, as a multiple of the window. Commits have
 // room for the transactions whose reads were admitted before the queue reached the lower length. A refused
 // commit returns with its body, and a waiting one costs nothing.
 constexpr double kReadQueueWindowCount = 0.5;
 constexpr double kCommitQueueWindowCount = 8;
+// While reads are not refused for them.
+constexpr double kLoneCommitQueueWindowCount = 2;
+// Below both of these, reads take nothing that commits wait for.
+constexpr Duration kMaxIdleLoopDelay = 5ms;
+constexpr Duration kMaxIdleReadLatency = 50ms;
+// Further ones of a request are ignored.
+constexpr size_t kMaxResourceCount = 32;
 // Also bounds the requests that need no window, because they wait for a stopped volume.
 constexpr size_t kMaxCounterCount = 16384;
 // A window grows to fit a burst within a few latencies.
@@ -47,7 +58,7 @@ AdmissionController::Ticket::~Ticket() {
   if (is_running_counter_) controller.add_running_counters(-1);
   if (!is_started_) return;
   if (counter_grant_)
-    controller.get_counter_window(kind_).finish_request(office_, *counter_grant_, has_succeeded_);
+    controller.get_counter_window(counter_kind_).finish_request(office_, *counter_grant_, has_succeeded_);
   if (position_) controller.started_tickets_.erase(*position_);
   state.counts.latencies.add_sample(controller.runtime_.now() - arrival_time_);
   state.counts.recent_cost += cost_;
@@ -65,6 +76,11 @@ WorkWindow& AdmissionController::Ticket::get_window(AdmissionController& control
 
 void AdmissionController::Ticket::charge(size_t operation_count, size_t bytes) {
   cost_ += static_cast<double>(operation_count) + static_cast<double>(bytes) / kBytesPerUnit;
+}
+
+void AdmissionController::Ticket::add_resource(ResourceId resource) {
+  if (resources_.size() < kMaxResourceCount && std::ranges::count(resources_, resource) == 0)
+    resources_.push_back(resource);
 }
 
 void AdmissionController::Ticket::wait_for_start(Completion<> done) {
@@ -87,14 +103,14 @@ void AdmissionController::Ticket::wait_for_counter_window(AdmissionController& c
                                                           Completion<> done) {
   is_running_counter_ = true;
   controller.add_running_counters(1);
-  controller.get_counter_window(kind_).push_request(
-      office_, deadline_,
-      [this, &controller, done = std::move(done)](std::optional<CounterWindow::Grant> grant) {
-        if (!grant) return done(tl::unexpected(controller.make_refusal(priority_)));
-        counter_grant_ = grant;
-        record_start(controller);
-        done({});
-      });
+  controller.get_counter_window(counter_kind_)
+      .push_request(office_, deadline_, std::move(resources_),
+                    [this, &controller, done = std::move(done)](std::optional<CounterWindow::Grant> grant) {
+                      if (!grant) return done(tl::unexpected(controller.make_refusal(priority_)));
+                      counter_grant_ = grant;
+                      record_start(controller);
+                      done({});
+                    });
 }
 
 void AdmissionController::Ticket::wait_for_work_window(AdmissionController& controller, Completion<> done) {
@@ -153,6 +169,7 @@ AdmissionController::AdmissionController(AdmissionLaw law, Runtime& runtime, Loa
       runtime_(runtime),
       load_(load),
       counter_windows_{CounterWindow(runtime), CounterWindow(runtime), CounterWindow(runtime)},
+      retry_delay_(kMinRetryDelay),
       turn_(runtime, load),
       classes_{{{runtime, nullptr}, {runtime, &turn_}, {runtime, &turn_}}} {}
 
@@ -163,13 +180,19 @@ bool AdmissionController::must_refuse(const AdmissionRequest& request) {
     return load_.must_refuse_background_work() || state.get_window(is_commit).is_queue_full();
   if (state.counts.active_count >= kMaxCounterCount) return true;
   CounterWindow& commits = get_counter_window(RequestKind::kCommit);
+  // If reads share the bottleneck, a transaction is refused at its read, before any work is spent on it.
+  const bool do_reads_compete =
+      runtime_.get_load().queueing_delay > kMaxIdleLoopDelay ||
+      get_counter_window(RequestKind::kRead).get_mean_latency() > kMaxIdleReadLatency;
   if (is_commit) {
-    if (commits.check_overload(request.office, kCommitQueueWindowCount)) return true;
+    if (commits.check_overload(request.office,
+                               do_reads_compete ? kCommitQueueWindowCount : kLoneCommitQueueWindowCount))
+      return true;
     commit_forecast_.record_commit();
     return false;
   }
-  // A transaction is refused at its read, before any work is spent on it.
-  if (commits.check_overload(request.office, kReadQueueWindowCount, commit_forecast_.get_expected_count()) ||
+  if ((do_reads_compete && commits.check_overload(request.office, kReadQueueWindowCount,
+                                                  commit_forecast_.get_expected_count())) ||
       get_counter_window(request.kind).check_overload(request.office, kReadQueueWindowCount))
     return true;
   commit_forecast_.record_read();
@@ -178,7 +201,9 @@ bool AdmissionController::must_refuse(const AdmissionRequest& request) {
 
 Result<std::shared_ptr<AdmissionController::Ticket>> AdmissionController::admit(
     const AdmissionRequest& request) {
-  if (is_enabled_ && must_refuse(request)) {
+  const bool is_refused = is_enabled_ && must_refuse(request);
+  if (request.priority == WorkClass::kCounter) ++(is_refused ? refused_head_count_ : admitted_head_count_);
+  if (is_refused) {
     ++get_class(request.priority).counts.refused_count;
     return tl::unexpected(make_refusal(request.priority));
   }
@@ -187,7 +212,7 @@ Result<std::shared_ptr<AdmissionController::Ticket>> AdmissionController::admit(
 
 Error AdmissionController::make_refusal(WorkClass priority) {
   const bool is_counter = priority == WorkClass::kCounter;
-  const auto delay_ms = static_cast<uint32_t>((is_counter ? kCounterRetryDelay : kTargetLatency) / 1ms);
+  const auto delay_ms = static_cast<uint32_t>((is_counter ? retry_delay_ : kTargetLatency) / 1ms);
   // Between one and two times the delay, so that refused clients do not return together.
   return {ErrorCode::kResourceExhausted,
           is_counter ? "the cluster is overloaded" : "the cluster is busy with higher-priority work",
@@ -243,6 +268,10 @@ bool AdmissionController::is_refusing_counters() const {
   return std::ranges::any_of(counter_windows_, &CounterWindow::is_refusing);
 }
 
+bool AdmissionController::is_saturated() const {
+  return std::ranges::any_of(counter_windows_, &CounterWindow::is_saturated);
+}
+
 bool AdmissionController::has_waiting_counters() const {
   return std::ranges::any_of(counter_windows_, [](const CounterWindow& window) {
     return window.get_longest_wait() > kMaxBurstWait;
@@ -252,6 +281,7 @@ bool AdmissionController::has_waiting_counters() const {
 void AdmissionController::adjust(Duration elapsed) {
   if (elapsed <= 0ns) return;
   adjust_counter_windows(elapsed);
+  adjust_retry_delay(elapsed);
   release_stalled_writes();
   turn_.adjust();
   adjust_work_windows(elapsed);
@@ -262,10 +292,12 @@ void AdmissionController::adjust_counter_windows(Duration elapsed) {
   while (std::cmp_less(own_load.counter_windows_size(), counter_windows_.size()))
     own_load.add_counter_windows();
   for (int index = 0; CounterWindow& window : counter_windows_) {
-    window.adjust(elapsed, {.unloaded_latency =
-                                load_.find_unloaded_latency(index).value_or(window.get_unloaded_latency()),
-                            .is_overloaded = load_.are_counters_refused(),
-                            .has_background_work = load_.has_background_work()});
+    window.adjust(
+        elapsed,
+        {.unloaded_latency = load_.find_unloaded_latency(index).value_or(window.get_unloaded_latency()),
+         .is_overloaded = load_.are_counters_refused(),
+         .is_surge = load_.is_surge(),
+         .has_disk_or_link_backlog = load_.has_disk_stall() || load_.get_live_traffic().has_link_backlog});
     wire::NodeLoad::CounterWindow& report = *own_load.mutable_counter_windows(index++);
     report.set_request_count(window.get_active_count());
     report.set_unloaded_latency_us(window.get_unloaded_latency() / 1us);
@@ -279,6 +311,15 @@ void AdmissionController::adjust_counter_windows(Duration elapsed) {
       static_cast<float>(divide_durations(std::exchange(counter_time_, {}), elapsed)));
   own_load.set_counters_per_second(
       static_cast<float>(std::exchange(started_counter_count_, 0) * divide_durations(1s, elapsed)));
+}
+
+void AdmissionController::adjust_retry_delay(Duration elapsed) {
+  const int refused_count = std::exchange(refused_head_count_, 0);
+  const int total_count = refused_count + std::exchange(admitted_head_count_, 0);
+  const double direction = refused_count > kMaxRefusedShare * total_count ? 1 : -1;
+  const double factor = std::exp(direction * std::min(divide_durations(elapsed, kSlowTimeConstant), 1.0));
+  retry_delay_ =
+      std::clamp(std::chrono::duration_cast<Duration>(retry_delay_ * factor), kMinRetryDelay, kMaxRetryDelay);
 }
 
 double AdmissionController::get_repair_pressure(bool is_commit) const {

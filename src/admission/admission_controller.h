@@ -44,6 +44,11 @@ class AdmissionController {
     void set_volume_lister(std::function<std::vector<VolumeId>()> list_volumes) {
       list_volumes_ = std::move(list_volumes);
     }
+    // Call before wait_for_start() for each resource that the request needs. Repetitions have no effect.
+    void add_resource(ResourceId resource);
+    // Call before wait_for_start() for a commit without mutations. It needs no log, and so would overtake the
+    // commits that wait for one.
+    void mark_as_validation() { counter_kind_ = RequestKind::kRead; }
     // `done` holds the ticket. It may run inline, and fails as admit() does.
     void wait_for_start(Completion<> done);
     // Counts the reply in ClassCounts. `error` is null for a success.
@@ -61,6 +66,8 @@ class AdmissionController {
     const std::weak_ptr<AdmissionController*> controller_;
     const WorkClass priority_;
     const RequestKind kind_;
+    // Selects the CounterWindow.
+    RequestKind counter_kind_ = kind_;
     const std::string office_;
     const Time arrival_time_;
     const Time deadline_;
@@ -70,6 +77,7 @@ class AdmissionController {
     bool is_blocked_ = false;
     // Whether it counts in `running_counter_count_`.
     bool is_running_counter_ = false;
+    ResourceList resources_;
     std::optional<CounterWindow::Grant> counter_grant_;
     std::function<std::vector<VolumeId>()> list_volumes_;
     std::vector<VolumeId> volumes_;
@@ -108,6 +116,8 @@ class AdmissionController {
   }
   // Whether a CounterWindow has refused a request lately.
   [[nodiscard]] bool is_refusing_counters() const;
+  // Whether a CounterWindow is at LoadStage::kSaturated or above.
+  [[nodiscard]] bool is_saturated() const;
   // Whether counters wait for a window. This comes before any is refused.
   [[nodiscard]] bool has_waiting_counters() const;
   // The counters' fraction of recently admitted work; 1 if there was none.
@@ -142,6 +152,7 @@ class AdmissionController {
   // Frees the windows of commits that wait for a stalled volume, and refuses those that would join them.
   void release_stalled_writes();
   void adjust_counter_windows(Duration elapsed);
+  void adjust_retry_delay(Duration elapsed);
   void adjust_work_windows(Duration elapsed);
   // Above 1 if batch work and reports, or their writes alone, take more of this node than a repair gets.
   [[nodiscard]] double get_repair_pressure(bool is_commit) const;
@@ -152,6 +163,10 @@ class AdmissionController {
   // By RequestKind.
   std::array<CounterWindow, 3> counter_windows_;
   CommitForecast commit_forecast_;
+  // Of counters: what a refusal tells the client, and the decisions of admit() since the last adjustment.
+  Duration retry_delay_;
+  int admitted_head_count_ = 0;
+  int refused_head_count_ = 0;
   // Until then, NodeLoad.has_busy_counter_reads is set.
   Time busy_read_end_time_ = Time::min();
   WriteTurn turn_;

@@ -18,12 +18,16 @@ constexpr double kLightCount = 16;
 constexpr double kLightLatencySeconds = 0.1;
 // So many requests in progress say nothing about the mean latency.
 constexpr double kIgnoredCount = 2;
+constexpr double kSurgeFactor = 1.75;
+constexpr Duration kUsualRateTimeConstant = 2 * kSlowTimeConstant;
 
 }  // namespace
 
 void CounterBaseline::add_sample(const Sample& sample, Duration elapsed) {
   active_count_ = sample.mean_active_count;
   update_average(requests_per_second_, sample.requests_per_second, elapsed, kFastTimeConstant);
+  update_average(latest_per_second_, sample.requests_per_second, elapsed, kFastTimeConstant / 2);
+  update_average(usual_per_second_, sample.requests_per_second, elapsed, kUsualRateTimeConstant);
   undisturbed_duration_ = sample.is_undisturbed ? undisturbed_duration_ + elapsed : 0ns;
   // The queues that background work has built take this long to drain.
   const bool is_baseline = undisturbed_duration_ > kTargetLatency;
@@ -35,6 +39,8 @@ void CounterBaseline::add_sample(const Sample& sample, Duration elapsed) {
   update_average(recent_latency_, latency, elapsed, is_baseline ? kFastTimeConstant : kSlowTimeConstant);
   baseline_latency_ = is_baseline ? recent_latency_ : std::min(baseline_latency_, recent_latency_);
 }
+
+bool CounterBaseline::is_surge() const { return latest_per_second_ > kSurgeFactor * usual_per_second_; }
 
 Duration CounterBaseline::get_mean_latency() const {
   return std::chrono::ceil<Duration>(1.0s * std::max(active_count_ - kIgnoredCount, 0.0) /

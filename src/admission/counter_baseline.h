@@ -25,10 +25,14 @@ class CounterBaseline {
   [[nodiscard]] double get_pressure(WorkClass work_class) const;
   // By Little's law. A few slow requests under light traffic do not count.
   [[nodiscard]] Duration get_mean_latency() const;
+  // Whether the cluster's rate is far above that of the last seconds. A failover only moves requests.
+  [[nodiscard]] bool is_surge() const;
 
  private:
   double active_count_ = 0;
   double requests_per_second_ = 0;
+  double latest_per_second_ = 0;
+  double usual_per_second_ = 0;
   Duration undisturbed_duration_{};
   // In seconds.
   double baseline_latency_ = 0;

@@ -9,36 +9,20 @@
 namespace twinstore {
 namespace {
 
-// A backlog that holds as many requests as the limit and as this count is an overload once it has not shrunk
-// during this much usual service and one latency, or sooner if another node is overloaded.
-constexpr Duration kOverloadDuration = 5 * kLoadSampleInterval / 2;
-constexpr double kMinOverloadCount = 8;
-// Background work that is about to yield may be the cause, until a request has waited this long.
-constexpr Duration kMaxBackgroundWait = 2 * kTargetLatency;
-// Service is usual from this fraction of its average rate.
-constexpr double kUsualRateFraction = 0.75;
-constexpr Duration kRecentRateTimeConstant = kFastTimeConstant / 2;
-constexpr Duration kUsualRateTimeConstant = 2 * kSlowTimeConstant;
-constexpr size_t kMaxWaitingCount = 8192;
+constexpr size_t kMaxQueueLength = 8192;
+constexpr size_t kMaxResourceQueueLength = 1024;
 // A request starts with at least its timeout divided by this left.
 constexpr int kMarginDivisor = 4;
+// A request is overtaken by one that starts this much later and succeeds first.
+constexpr Duration kOvertakingDelay = 100ms;
+// The period of the ResourceLimits exceeds the unloaded latency by this much.
+constexpr Duration kMaxResourceDelay = 500ms;
+static_assert(kOvertakingDelay < kMaxResourceDelay);
 
 }  // namespace
 
-bool CounterWindow::is_refusing() const {
-  return refusal_time_ && runtime_.now() - *refusal_time_ < kSlowTimeConstant;
-}
-
-bool CounterWindow::is_overloaded() const {
-  if (is_refusing()) return true;
-  if (static_cast<double>(entries_.size()) < std::max(limit_.get_limit(), kMinOverloadCount)) return false;
-  if (cluster_.is_overloaded) return get_longest_wait() >= kLoadSampleInterval;
-  return backlog_duration_ >= std::max(kOverloadDuration, limit_.get_mean_latency()) &&
-         (!cluster_.has_background_work || get_longest_wait() > kMaxBackgroundWait);
-}
-
 Duration CounterWindow::get_longest_wait() const {
-  return entries_.empty() ? 0ns : runtime_.now() - entries_.front().arrival_time;
+  return queue_.empty() ? 0ns : runtime_.now() - queue_.front().arrival_time;
 }
 
 size_t CounterWindow::count_competing_requests(std::string_view office) const {
@@ -50,42 +34,57 @@ size_t CounterWindow::count_competing_requests(std::string_view office) const {
 }
 
 bool CounterWindow::check_overload(std::string_view office, double window_count, double expected_count) {
-  const auto count = static_cast<double>(active_count_ + entries_.size());
-  if (count == 0 || !is_overloaded()) return false;
+  backlog_.record_check();
+  const auto count = static_cast<double>(active_count_ + queue_.size());
+  if (count == 0 || backlog_.get_stage(runtime_.get_task_time()) != LoadStage::kOverloaded) return false;
   // Refusals use the CPU too, and lower the limit. The queue's bound must not follow, or more would be
   // refused.
   const double usual_count =
-      std::max(limit_.get_limit(), usual_per_second_ * divide_durations(limit_.get_target(), 1s));
+      std::max(limit_.get_limit(), backlog_.get_usual_rate() * divide_durations(limit_.get_target(), 1s));
   // The expected requests are taken to come from the same offices as the present ones.
   const double max_count =
       (limit_.get_limit() + window_count * usual_count) * count / (count + expected_count);
   if (count < max_count || static_cast<double>(count_competing_requests(office)) < max_count) return false;
-  refusal_time_ = runtime_.now();
+  backlog_.record_refusal(runtime_.now());
   return true;
 }
 
-void CounterWindow::push_request(std::string_view office, Time deadline, StartTask task) {
+void CounterWindow::push_request(std::string_view office, Time deadline, ResourceList resources,
+                                 StartTask task) {
   const Time now = runtime_.now();
+  const bool is_overloaded = backlog_.get_stage(now) == LoadStage::kOverloaded;
   // In an overload, a refusal is better than an unknown outcome.
   const Duration margin =
-      std::max((deadline - now) / kMarginDivisor, is_refusing() ? 2 * limit_.get_target() : 0ns);
+      std::max((deadline - now) / kMarginDivisor, is_overloaded ? 2 * limit_.get_target() : 0ns);
   const Time expiry = deadline - margin;
-  if (entries_.size() >= kMaxWaitingCount) refusal_time_ = now;
-  if (entries_.size() >= kMaxWaitingCount || (expiry < now && is_refusing())) return task(std::nullopt);
+  if (queue_.size() >= kMaxQueueLength) backlog_.record_refusal(now);
+  if (queue_.size() >= kMaxQueueLength || (expiry < now && is_overloaded)) return task(std::nullopt);
   ++counts_by_office_[absl::string_view(office.data(), office.size())];
-  if (entries_.empty() && has_room()) return start_request(task);
-  TWINSTORE_PROBE("admission.queue_counter");
-  entries_.push_back({office, now, expiry, std::move(task)});
+  Entry entry{office, now, expiry, std::move(resources), std::move(task)};
+  const bool can_start = queue_.empty() && has_room();
   // The next adjustment may come after such a deadline.
-  if (margin < 2 * kLoadSampleInterval)
+  if (margin < 2 * kLoadSampleInterval && (!can_start || resources_.find_full_resource(entry.resources, now)))
     runtime_.schedule(std::max(expiry - now, 0ns), lifetime_.bind([this] { refuse_expired_requests(); }));
+  if (can_start) return start_request(std::move(entry));
+  TWINSTORE_PROBE("admission.queue_counter");
+  queue_.push_back(std::move(entry));
   start_waiting_requests();
 }
 
-void CounterWindow::start_request(const StartTask& task) {
-  latest_start_time_ = runtime_.now();
+void CounterWindow::start_request(Entry entry) {
+  const Time now = runtime_.now();
+  if (const std::optional<ResourceId> full = resources_.find_full_resource(entry.resources, now)) {
+    TWINSTORE_PROBE("admission.wait_for_resource");
+    Queue& queue = resource_queues_[*full];
+    if (queue.size() < kMaxResourceQueueLength) return queue.push_back(std::move(entry));
+    remove_request(entry.office);
+    return entry.task(std::nullopt);
+  }
+  latest_start_time_ = now;
+  resources_.start_request(entry.resources, now);
   const bool was_starting = std::exchange(is_starting_, true);
-  task(Grant{latest_start_time_, ++active_count_});
+  entry.task(
+      active_requests_.insert(active_requests_.end(), {{now, ++active_count_}, std::move(entry.resources)}));
   is_starting_ = was_starting;
 }
 
@@ -95,84 +94,118 @@ void CounterWindow::remove_request(std::string_view office) {
 }
 
 void CounterWindow::start_waiting_requests() {
-  while (!entries_.empty() && has_room()) {
-    const StartTask task = std::move(entries_.front().task);
-    entries_.pop_front();
-    start_request(task);
+  // Nothing refuses new requests for a resource, so in order of arrival each would start with little time
+  // left.
+  for (auto& [resource, queue] : resource_queues_) {
+    while (!queue.empty() && has_room() && resources_.has_room(resource, runtime_.now())) {
+      Entry entry = std::move(queue.back());
+      queue.pop_back();
+      start_request(std::move(entry));
+    }
+  }
+  while (!queue_.empty() && has_room()) {
+    Entry entry = std::move(queue_.front());
+    queue_.pop_front();
+    start_request(std::move(entry));
   }
 }
 
 void CounterWindow::refuse_expired_requests() {
   const Time now = runtime_.now();
   std::vector<StartTask> tasks;
-  for (Entry& entry : entries_) {
-    if (now < entry.expiry) continue;
-    // The expiry of a short timeout shows no overload.
-    if (now - entry.arrival_time > kTargetLatency) refusal_time_ = now;
-    remove_request(entry.office);
-    tasks.push_back(std::exchange(entry.task, nullptr));
-  }
-  if (tasks.empty()) return;
-  std::erase_if(entries_, [](const Entry& entry) { return !entry.task; });
+  const auto take_expired_tasks = [&](Queue& queue) {
+    for (Entry& entry : queue) {
+      if (now < entry.expiry) continue;
+      // The expiry of a short timeout shows no overload.
+      if (&queue == &queue_ && now - entry.arrival_time > kTargetLatency) backlog_.record_refusal(now);
+      remove_request(entry.office);
+      tasks.push_back(std::exchange(entry.task, nullptr));
+    }
+    std::erase_if(queue, [](const Entry& entry) { return !entry.task; });
+  };
+  take_expired_tasks(queue_);
+  for (auto& [resource, queue] : resource_queues_) take_expired_tasks(queue);
+  std::erase_if(resource_queues_, [](const auto& entry) { return entry.second.empty(); });
   for (const StartTask& task : tasks) task(std::nullopt);
 }
 
-void CounterWindow::finish_request(std::string_view office, const Grant& grant, bool has_succeeded) {
-  TWINSTORE_CHECK(active_count_ > 0);
-  --active_count_;
+bool CounterWindow::is_overtaken(const ActiveRequest& request) const {
+  return request.has_left_window || passed_start_time_ > request.sample.start_time + kOvertakingDelay;
+}
+
+void CounterWindow::finish_request(std::string_view office, Grant grant, bool has_succeeded) {
+  const LatencyLimit::Sample sample = grant->sample;
+  const bool was_overtaken = is_overtaken(*grant);
+  if (!grant->has_left_window) {
+    TWINSTORE_CHECK(active_count_ > 0);
+    --active_count_;
+    ++finished_count_;
+  }
+  resources_.finish_request(grant->resources, sample.start_time, has_succeeded);
+  active_requests_.erase(grant);
   remove_request(office);
-  ++finished_count_;
   if (is_starting_) return;
-  const Duration latency = runtime_.now() - grant.start_time;
-  // A failed request that a later one has passed waited for a fault, not in a backlog.
-  if (has_succeeded || (latency > limit_.get_target() && grant.start_time >= latest_succeeded_start_time_))
-    limit_.add_sample(grant, runtime_.now());
-  if (has_succeeded) latest_succeeded_start_time_ = std::max(latest_succeeded_start_time_, grant.start_time);
-  if (entries_.empty() || std::exchange(is_start_posted_, true)) return;
+  const Time now = runtime_.now();
+  if (!was_overtaken && (has_succeeded || now - sample.start_time > limit_.get_target()))
+    limit_.add_sample(sample, now);
+  if (has_succeeded) {
+    std::shift_left(succeeded_start_times_.begin(), succeeded_start_times_.end(), 1);
+    succeeded_start_times_.back() = sample.start_time;
+    passed_start_time_ = std::max(passed_start_time_, std::ranges::min(succeeded_start_times_));
+  }
+  if ((queue_.empty() && resource_queues_.empty()) || std::exchange(is_start_posted_, true)) return;
   runtime_.post(lifetime_.bind([this] {
     is_start_posted_ = false;
     start_waiting_requests();
   }));
 }
 
-void CounterWindow::sample_backlog(Duration elapsed) {
-  const double rate = std::exchange(finished_count_, 0) * divide_durations(1s, elapsed);
-  // Requests finish in bursts, above all when they are slow.
-  update_average(recent_per_second_, rate, elapsed, kRecentRateTimeConstant);
-  if (entries_.empty() || entries_.size() < backlog_count_ ||
-      recent_per_second_ <= kUsualRateFraction * usual_per_second_) {
-    backlog_count_ = entries_.size();
-    backlog_duration_ = {};
-  } else if (rate > 0) {
-    backlog_duration_ += std::min(elapsed, 2 * kLoadSampleInterval);
+void CounterWindow::release_overtaken_requests(Duration elapsed) {
+  const Duration period = limit_.get_unloaded_latency() + kMaxResourceDelay;
+  resources_.adjust(elapsed, period);
+  for (const auto& [resource, queue] : resource_queues_) resources_.keep_limit(resource);
+  for (ActiveRequest& request : active_requests_) {
+    if (!is_overtaken(request)) break;
+    if (!std::exchange(request.has_left_window, true)) {
+      TWINSTORE_PROBE("admission.release_overtaken_request");
+      --active_count_;
+      ++finished_count_;
+    }
+    if (runtime_.now() - request.sample.start_time > period)
+      resources_.add_late_request(request.resources, request.sample.start_time + kOvertakingDelay);
   }
-  // It rises faster than it falls, so that it soon follows a growing load and outlasts a pause.
-  update_average(usual_per_second_, recent_per_second_, elapsed,
-                 recent_per_second_ > usual_per_second_ && entries_.empty() ? kSlowTimeConstant
-                                                                            : kUsualRateTimeConstant);
 }
 
 void CounterWindow::adjust(Duration elapsed, const ClusterState& cluster) {
-  cluster_ = cluster;
+  const Time now = runtime_.now();
+  const LoadStage stage = backlog_.get_stage(now);
   limit_.adjust({.elapsed = elapsed,
-                 .has_waiting_requests = !entries_.empty(),
-                 .is_overloaded = is_overloaded(),
+                 .has_waiting_requests = !queue_.empty(),
+                 .stage = stage,
                  .is_any_node_overloaded = cluster.is_overloaded,
-                 .usual_rate = usual_per_second_,
+                 .usual_rate = backlog_.get_usual_rate(),
                  .shared_latency = cluster.unloaded_latency,
                  .wall_micros = runtime_.get_wall_micros()},
-                runtime_.now());
-  start_waiting_requests();
-  sample_backlog(elapsed);
+                now);
   refuse_expired_requests();
+  release_overtaken_requests(elapsed);
+  start_waiting_requests();
+  backlog_.add_sample({.elapsed = elapsed,
+                       .queue_length = queue_.size(),
+                       .active_count = active_count_,
+                       .finished_count = std::exchange(finished_count_, 0),
+                       .limit = limit_.get_limit(),
+                       .latency = limit_.get_mean_latency(),
+                       .loop = runtime_.get_load(),
+                       .is_surge = cluster.is_surge,
+                       .has_disk_or_link_backlog = cluster.has_disk_or_link_backlog});
   // The requests in progress may all wait for a fault that others would not meet. If this one finishes soon,
   // it raises the limit.
-  if (entries_.empty() || is_overloaded() || runtime_.now() - latest_start_time_ < limit_.get_target())
-    return;
+  if (queue_.empty() || stage >= LoadStage::kSaturated || now < latest_start_time_ + kOvertakingDelay) return;
   TWINSTORE_PROBE("admission.probe_stalled_window");
-  const StartTask task = std::move(entries_.back().task);
-  entries_.pop_back();
-  start_request(task);
+  Entry entry = std::move(queue_.back());
+  queue_.pop_back();
+  start_request(std::move(entry));
 }
 
 }  // namespace twinstore

@@ -1,6 +1,7 @@
 #include "admission/latency_limit.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/admission_times.h"
 #include "common/check.h"
@@ -12,26 +13,27 @@ namespace {
 // The unloaded latency counts as within these bounds.
 constexpr double kMinUnloadedSeconds = 0.025;
 constexpr double kMaxUnloadedSeconds = 0.6;
-// The target allows for a backlog of the unloaded latency plus the first, and of at most the second.
-constexpr Duration kBacklogSlack = 50ms;
-constexpr Duration kMaxBacklog = 200ms;
+// By LoadStage, how much the target exceeds the unloaded latency. Without a sign of a backlog, a long latency
+// is probably a slow machine's, and a lower limit would not shorten it. With one, the target must stay below
+// the clients' hedge delay.
+constexpr std::array<Duration, 4> kAllowedDelays = {475ms, 125ms, 125ms, 75ms};
 // So that one request that waited out a fault does not outweigh many others.
-constexpr double kMaxSampleSeconds = 1;
-static_assert(kMaxUnloadedSeconds + kMaxBacklog / 1.0s < kMaxSampleSeconds);
+constexpr double kMaxSampleSeconds = 1.25;
+static_assert(kMaxUnloadedSeconds + kAllowedDelays[0] / 1.0s < kMaxSampleSeconds);
 // The means cover as many requests as are in progress, and at least this many.
 constexpr double kMinSampleCount = 8;
 // The limit exceeds the estimate by this many requests, which makes the shares of the nodes converge.
 constexpr double kExtraCount = 1;
 constexpr double kMaxCount = 4096;
-// Until any node is overloaded, the limit is at least this count, and carries this multiple of the usual
+// Until the window is saturated, the limit is at least this count, and carries this multiple of the usual
 // rate.
 constexpr double kMinCount = 8;
 constexpr double kUsualRateFactor = 2;
 // The unloaded latency follows a longer latency this slowly, so that the start of a surge does not raise it.
 constexpr Duration kRiseTimeConstant = 2 * kSlowTimeConstant;
 
-// An overload needs no probe while the unloaded latency is within this factor of its minimum, and the latency
-// within it of the target.
+// A saturated window needs no probe while the unloaded latency is within this factor of its minimum, and the
+// latency within it of the target.
 constexpr double kProbeTolerance = 1.15;
 constexpr Duration kProbePeriod = 4s;
 constexpr int kMinProbeSampleCount = 4;
@@ -48,7 +50,7 @@ LatencyLimit::LatencyLimit()
 }
 
 Duration LatencyLimit::get_target() const {
-  return conditions_.shared_latency + std::min(conditions_.shared_latency + kBacklogSlack, kMaxBacklog);
+  return conditions_.shared_latency + kAllowedDelays.at(static_cast<size_t>(conditions_.stage));
 }
 
 Duration LatencyLimit::get_unloaded_latency() const {
@@ -61,7 +63,7 @@ double LatencyLimit::compute_limit(Duration latency) const {
 
 double LatencyLimit::get_limit() const {
   const double limit = compute_limit(get_target());
-  if (conditions_.is_overloaded || conditions_.is_any_node_overloaded) return limit;
+  if (conditions_.stage >= LoadStage::kSaturated) return limit;
   // A longer latency at the usual rate may be no backlog. The target needs time to follow it.
   const double usual_count = conditions_.usual_rate * std::min(mean_seconds_, kMaxUnloadedSeconds);
   return std::clamp(std::max(kUsualRateFactor * usual_count, kMinCount), limit, kMaxCount);
@@ -99,7 +101,7 @@ void LatencyLimit::add_probe_sample(const Sample& sample, double seconds, Time n
 void LatencyLimit::adjust(const Conditions& conditions, Time now) {
   // The wall clocks make the nodes probe at the same time.
   const auto get_period = [](const Conditions& state) { return state.wall_micros / (kProbePeriod / 1us); };
-  if (!conditions.is_overloaded) {
+  if (conditions.stage < LoadStage::kSaturated) {
     probe_.reset();
   } else if (!probe_ && get_period(conditions) != get_period(conditions_) &&
              (conditions.shared_latency / 1.0s > kProbeTolerance * kMinUnloadedSeconds ||
@@ -108,8 +110,8 @@ void LatencyLimit::adjust(const Conditions& conditions, Time now) {
   }
   conditions_ = conditions;
   if (!std::exchange(has_new_sample_, false)) return;
-  const bool keeps_up =
-      !conditions.has_waiting_requests && !conditions.is_overloaded && !conditions.is_any_node_overloaded;
+  const bool keeps_up = !conditions.has_waiting_requests && conditions.stage < LoadStage::kSaturated &&
+                        !conditions.is_any_node_overloaded;
   if (!keeps_up && mean_seconds_ > unloaded_seconds_) return;
   update_average(unloaded_seconds_, std::clamp(mean_seconds_, kMinUnloadedSeconds, kMaxUnloadedSeconds),
                  conditions.elapsed,

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "common/runtime.h"
+#include "admission/backlog_monitor.h"
 
 namespace twinstore {
 
@@ -24,7 +24,7 @@ class LatencyLimit {
   struct Conditions {
     Duration elapsed{};
     bool has_waiting_requests = false;
-    bool is_overloaded = false;
+    LoadStage stage = LoadStage::kNormal;
     // Its backlog may then delay this node's requests too.
     bool is_any_node_overloaded = false;
     // The requests that finish in a second, averaged over a few seconds.

@@ -43,6 +43,7 @@ class LoadMonitor {
   [[nodiscard]] std::optional<double> find_repair_rate() const;
   [[nodiscard]] bool is_repair_link_limited() const { return cluster_load_.is_repair_link_limited(); }
   [[nodiscard]] double get_pressure(WorkClass work_class) const { return baseline_.get_pressure(work_class); }
+  [[nodiscard]] bool is_surge() const { return baseline_.is_surge(); }
   // The highest DiskHealth::compaction_debt of any disk that is up.
   [[nodiscard]] double get_compaction_debt() const { return cluster_load_.compaction_debt(); }
   // Whether any node is limiting counters.
@@ -59,7 +60,6 @@ class LoadMonitor {
   }
   // Whether any node holds or awaits the turn for a large write.
   [[nodiscard]] bool is_turn_claimed() const { return cluster_load_.turn_claim() != 0; }
-  [[nodiscard]] bool has_background_work() const { return cluster_load_.exceeds_minimum_share(); }
   [[nodiscard]] bool has_disk_stall() const { return cluster_load_.has_disk_stall(); }
   [[nodiscard]] std::set<VolumeId> list_stalled_volumes() const {
     return {cluster_load_.stalled_volumes().begin(), cluster_load_.stalled_volumes().end()};

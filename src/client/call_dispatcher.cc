@@ -17,6 +17,7 @@ constexpr Duration kCheckInterval = 40ms;
 constexpr Duration kMinHedgeDelay = 300ms;
 // Allows for 10 MB/s before a large request counts as slow.
 constexpr Duration kHedgeDelayPerByte = 100ns;
+constexpr int kBusyStatus = 429;
 constexpr Duration kOverloadPeriod = 1s;
 constexpr Duration kMinBackoff = 10ms;
 constexpr Duration kMaxBackoff = 100ms;
@@ -26,6 +27,8 @@ constexpr Duration kMinRetryTimeout = 50ms;
 // multiple of the refusal's latency, up to half of the timeout.
 constexpr int kBusyRetryTimeoutDivisor = 10;
 constexpr int kBusyLatencyFactor = 4;
+// A throttled call starts with at least its timeout divided by this left.
+constexpr int kThrottleTimeoutDivisor = 3;
 constexpr Duration kMaxRoutesAge = 2s;
 constexpr Duration kMaxRoutesAgeAfterFailure = 200ms;
 // A node needs this long to try every controller.
@@ -83,9 +86,10 @@ void CallDispatcher::start_call(CallRequest request, CallOptions options, Comple
   const bool is_owner_suspect = owner != nullptr && owner->is_suspect;
   refresh_routes(is_owner_suspect ? kMaxRoutesAgeAfterFailure : kMaxRoutesAge,
                  is_owner_suspect ? owner : nullptr);
-  send_attempt(call, owner != nullptr && !is_owner_suspect
-                         ? *owner
-                         : *endpoints_.select_endpoint(owner, [](const Endpoint&) { return false; }));
+  send_throttled_attempt(call,
+                         owner != nullptr && !is_owner_suspect
+                             ? *owner
+                             : *endpoints_.select_endpoint(owner, [](const Endpoint&) { return false; }));
 }
 
 void CallDispatcher::start_ranked_call(const CallRequest& request, CallOptions options,
@@ -146,10 +150,10 @@ void CallDispatcher::advance_call(const CallPointer& call) {
   } else if (now < call->next_attempt_time) {
     schedule_advance(call, call->next_attempt_time - now);
   } else if (call->attempts_in_flight.empty()) {
-    send_attempt(call,
-                 call->preferred != nullptr && !call->preferred->is_suspect
-                     ? *call->preferred
-                     : *endpoints_.select_endpoint(call->avoided, [](const Endpoint&) { return false; }));
+    send_throttled_attempt(
+        call, call->preferred != nullptr && !call->preferred->is_suspect
+                  ? *call->preferred
+                  : *endpoints_.select_endpoint(call->avoided, [](const Endpoint&) { return false; }));
   } else if (Endpoint* endpoint = select_additional_endpoint(*call)) {
     statistics_.hedge_count += call->is_background ? 0 : 1;
     send_attempt(call, *endpoint);
@@ -214,8 +218,31 @@ Endpoint* CallDispatcher::select_additional_endpoint(Call& call) {
   return endpoint;
 }
 
+CallThrottle* CallDispatcher::find_throttle(const Call& call, const Endpoint& endpoint) {
+  if (call.priority.value_or(WorkClass::kCounter) != WorkClass::kCounter) return nullptr;
+  return &throttles_[&endpoint].try_emplace(call.request.target, runtime_, endpoint).first->second;
+}
+
+void CallDispatcher::send_throttled_attempt(const CallPointer& call, Endpoint& endpoint) {
+  CallThrottle* throttle = find_throttle(*call, endpoint);
+  // Giving up would leave a write's outcome unknown.
+  if (throttle == nullptr || throttle->can_start_attempt() ||
+      (call->ambiguous_error && !call->request.is_read_only))
+    return send_attempt(call, endpoint);
+  ++call->timer_generation;
+  const Time expiry = call->deadline - (call->deadline - call->start_time) / kThrottleTimeoutDivisor;
+  throttle->wait_for_start(expiry, [this, call, throttle, &endpoint](CallThrottle::WaitResult result) {
+    if (result == CallThrottle::WaitResult::kMayStart) return send_attempt(call, endpoint);
+    call->last_error = {ErrorCode::kResourceExhausted,
+                        fmt::format("{} is overloaded, so the request was not sent", endpoint.url),
+                        static_cast<uint32_t>(throttle->get_retry_delay() / 1ms)};
+    result == CallThrottle::WaitResult::kExpired ? fail_call(*call) : advance_call(call);
+  });
+}
+
 void CallDispatcher::send_attempt(const CallPointer& call, Endpoint& endpoint) {
-  const Attempt attempt{&endpoint, runtime_.now()};
+  const Attempt attempt{&endpoint, runtime_.now(), find_throttle(*call, endpoint)};
+  if (attempt.throttle != nullptr) attempt.throttle->record_start();
   const Duration timeout = std::max<Duration>(call->deadline - attempt.start_time, 1ms);
   HttpRequest request{.target = call->request.target, .body = call->request.body};
   request.progress_time = {call, &call->progress_time};
@@ -254,6 +281,15 @@ void CallDispatcher::handle_response(const CallPointer& call, Attempt attempt,
              endpoint.last_reply_time <= attempt.start_time) {
     endpoint.is_suspect = true;
   }
+  const bool is_overloaded = response && find_header(response->headers, kOverloadedHeader);
+  if (is_overloaded)
+    overload_end_times_[get_priority_index(call->priority)] = runtime_.now() + kOverloadPeriod;
+  const bool is_throttled = is_overloaded && attempt.throttle != nullptr && response->status == kBusyStatus;
+  if (is_throttled) {
+    attempt.throttle->record_overload(parse_error_response(*response).retry_after_ms * 1ms);
+  } else if (attempt.throttle != nullptr) {
+    attempt.throttle->record_reply(response && response->status == 200);
+  }
   if (!call->done) return;
   call->attempts_in_flight.erase(std::ranges::find(call->attempts_in_flight, &endpoint, &Attempt::endpoint));
 
@@ -285,12 +321,12 @@ void CallDispatcher::handle_response(const CallPointer& call, Attempt attempt,
              std::ranges::count(call->refusal_messages, call->last_error.message) == 0) {
     call->refusal_messages.push_back(call->last_error.message);
   }
-  plan_retry(*call, endpoint, call->last_error);
+  plan_retry(*call, endpoint, call->last_error, is_throttled);
   if (call->request.is_read_only && call->next_attempt_time == Time::max()) return fail_call(*call);
   advance_call(call);
 }
 
-void CallDispatcher::plan_retry(Call& call, Endpoint& endpoint, const Error& error) {
+void CallDispatcher::plan_retry(Call& call, Endpoint& endpoint, const Error& error, bool is_throttled) {
   const Time now = runtime_.now();
   const auto delay_retry = [&](Duration delay) {
     const Duration jitter(runtime_.generate_random() % (delay.count() / 2 + 1));
@@ -310,8 +346,10 @@ void CallDispatcher::plan_retry(Call& call, Endpoint& endpoint, const Error& err
     if (call.ambiguous_error && !call.request.is_read_only) return;
     if (call.next_attempt_time > call.send_deadline)
       call.next_attempt_time = std::max(call.next_attempt_time, call.deadline);
-    // While another attempt is in flight, the next one is a hedge, which pays for itself.
-    if (call.attempts_in_flight.empty() && call.next_attempt_time < call.deadline && !take_retry_token()) {
+    // While another attempt is in flight, the next one is a hedge, which pays for itself. A throttle bounds
+    // the retries that pass through it.
+    if (!is_throttled && call.attempts_in_flight.empty() && call.next_attempt_time < call.deadline &&
+        !take_retry_token()) {
       call.next_attempt_time = call.deadline;
     }
   } else if (is_transient || (is_lost && call.request.is_idempotent)) {

@@ -3,10 +3,12 @@
 #include <absl/container/inlined_vector.h>
 
 #include <array>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "client/call_throttle.h"
 #include "client/client.h"
 #include "client/endpoint_table.h"
 
@@ -49,6 +51,8 @@ class CallDispatcher {
   struct Attempt {
     Endpoint* endpoint = nullptr;
     Time start_time{};
+    // Null below counter priority.
+    CallThrottle* throttle = nullptr;
   };
   struct Call {
     CallRequest request;
@@ -93,9 +97,12 @@ class CallDispatcher {
   void advance_call(const CallPointer& call);
   void schedule_advance(const CallPointer& call, Duration delay);
   Endpoint* select_additional_endpoint(Call& call);
+  CallThrottle* find_throttle(const Call& call, const Endpoint& endpoint);
+  // For a call without an attempt in flight.
+  void send_throttled_attempt(const CallPointer& call, Endpoint& endpoint);
   void send_attempt(const CallPointer& call, Endpoint& endpoint);
   void handle_response(const CallPointer& call, Attempt attempt, Result<HttpResponse> response);
-  void plan_retry(Call& call, Endpoint& endpoint, const Error& error);
+  void plan_retry(Call& call, Endpoint& endpoint, const Error& error, bool is_throttled);
   void fail_call(Call& call);
   LatencyEstimate& get_latency_estimate(const Call& call);
   bool take_retry_token();
@@ -108,6 +115,8 @@ class CallDispatcher {
   ClientOptions options_;
   std::string authorization_;
   EndpointTable endpoints_;
+  // By node and request target.
+  std::map<const Endpoint*, std::map<std::string, CallThrottle>> throttles_;
   Endpoint* confirmed_endpoint_ = nullptr;
   ClientStatistics statistics_;
   double retry_tokens_;

@@ -23,6 +23,9 @@ inline constexpr std::string_view kHealthPath = "/healthz";
 inline constexpr std::string_view kSlowNodeHeader = "twinstore-slow-node";
 // In the response to a Get whose first key another node owns.
 inline constexpr std::string_view kNotOwnerHeader = "twinstore-not-owner";
+// In the responses of a node at which counters queue. The client then throttles after a busy reply, and sends
+// no hedge.
+inline constexpr std::string_view kOverloadedHeader = "twinstore-overloaded";
 
 // Such as "resource_exhausted".
 std::string_view get_error_code_name(ErrorCode code);

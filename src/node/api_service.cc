@@ -6,6 +6,7 @@
 #include "cluster/restore_history.h"
 #include "cluster/restore_identity.h"
 #include "common/address.h"
+#include "common/commit_limits.h"
 #include "common/key_range.h"
 #include "common/keys.h"
 #include "common/text.h"
@@ -124,6 +125,15 @@ std::vector<VolumeId> list_volumes(const ClusterMap& map, const RequestContext& 
   return volumes;
 }
 
+void declare_mutations(const v1::CommitRequest& request, AdmissionController::Ticket& ticket) {
+  if (request.mutations().empty()) ticket.mark_as_validation();
+  for (const v1::Mutation& mutation : request.mutations()) {
+    if (mutation.put().data().size() + mutation.put().text().size() >= CommitLimits().min_staged_bytes)
+      ticket.add_resource(kStagingResource);
+    ticket.add_resource(make_key_resource(mutation.key()));
+  }
+}
+
 }  // namespace
 
 ApiService::ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder& admin_forwarder,
@@ -204,6 +214,7 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_request(
     call->trace->body_bytes = body.size();
     respond = monitor_.observe_response(call->trace, std::move(respond));
     call->respond = backend_.is_slow() ? add_header(std::move(respond), kSlowNodeHeader) : std::move(respond);
+    if (admission_.is_saturated()) call->respond = add_header(std::move(call->respond), kOverloadedHeader);
     start_call(handler, call, std::move(body));
   };
   handle_body.priority = (*call)->context.priority;
@@ -252,7 +263,13 @@ Result<std::shared_ptr<const Credential>> ApiService::authorize(const HttpReques
 
 tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::refuse_request(
     const HttpRequest& head, const RequestMonitor::Trace& trace, const Error& error) {
-  if (!error.depends_on_map) return tl::unexpected(monitor_.finish_trace(*trace, make_error_response(error)));
+  if (!error.depends_on_map) {
+    HttpResponse response = make_error_response(error);
+    // Only admission control refuses a request as busy from its headers.
+    if (error.code == ErrorCode::kResourceExhausted && admission_.is_refusing_counters())
+      response.headers.emplace_back(kOverloadedHeader, "true");
+    return tl::unexpected(monitor_.finish_trace(*trace, std::move(response)));
+  }
   const Duration timeout = parse_timeout(head.headers).value_or(kDefaultTimeout);
   const RequestContext context{.deadline =
                                    runtime_.now() + timeout - get_reply_margin(WorkClass::kCounter, timeout)};
@@ -397,11 +414,13 @@ Completion<v1::CommitResponse> ApiService::make_outcome_completion(RpcCall& call
   };
 }
 
-void ApiService::mark_if_blocked(RpcCall& call, absl::FunctionRef<std::vector<VolumeId>()> list_volumes) {
-  const std::set<VolumeId>& stopped = stopped_volumes_.list_volumes(backend_.get_map());
-  if (!stopped.empty() &&
-      std::ranges::any_of(list_volumes(), [&](VolumeId id) { return stopped.contains(id); }))
-    call.ticket->mark_as_blocked();
+void ApiService::declare_volumes(RpcCall& call, const std::vector<VolumeId>& volumes) {
+  const ClusterMap& map = backend_.get_map();
+  const std::set<VolumeId>& stopped = stopped_volumes_.list_volumes(map);
+  for (const VolumeId volume : volumes) {
+    if (stopped.contains(volume)) call.ticket->mark_as_blocked();
+    call.ticket->add_resource(map.find_owner_node(volume));
+  }
 }
 
 Result<> ApiService::handle_get(RpcCall& call, RpcCall::Message& message) {
@@ -411,7 +430,7 @@ Result<> ApiService::handle_get(RpcCall& call, RpcCall::Message& message) {
   monitor_.record_keys(request, *call.trace);
   if (!request.keys().empty() && !backend_.owns_key(request.keys(0)))
     call.respond = add_header(std::move(call.respond), kNotOwnerHeader);
-  mark_if_blocked(call, [&] { return list_volumes(backend_.get_map(), request); });
+  declare_volumes(call, list_volumes(backend_.get_map(), request));
   call.start_work(request.keys_size(), lifetime_.bind([this, &call, &request] {
     backend_.get(call.context, std::move(request), make_logged_completion<v1::GetResponse>(call));
   }));
@@ -435,7 +454,8 @@ Result<> ApiService::handle_commit(RpcCall& call, RpcCall::Message& message) {
   const auto list_commit_volumes = [this, &call, &request] {
     return list_volumes(backend_.get_map(), call.context, request);
   };
-  mark_if_blocked(call, list_commit_volumes);
+  declare_volumes(call, list_commit_volumes());
+  declare_mutations(request, *call.ticket);
   call.ticket->set_volume_lister(list_commit_volumes);
   call.start_work(request.conditions_size() + request.mutations_size(),
                   lifetime_.bind([this, &call, &request] {
@@ -452,7 +472,7 @@ Result<> ApiService::handle_scan(RpcCall& call, RpcCall::Message& message) {
   for (const KeyRange& range : list_scanned_ranges(*plan)) {
     if (auto allowed = check_range_scope(*call.credential, range.start, range.end); !allowed) return allowed;
   }
-  mark_if_blocked(call, [&] { return plan->volumes; });
+  declare_volumes(call, plan->volumes);
   call.start_work(request.release_snapshot() || request.renew_snapshot() ? 1 : plan->volumes.size(),
                   lifetime_.bind([this, &call, &request] {
                     backend_.scan(call.context, std::move(request),

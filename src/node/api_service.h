@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/functional/function_ref.h>
 #include <google/protobuf/descriptor.h>
 
 #include <memory>
@@ -66,8 +65,8 @@ class ApiService : public HttpHandler {
   Completion<Response> make_logged_completion(RpcCall& call);
   Completion<v1::CommitResponse> make_outcome_completion(RpcCall& call);
 
-  // Calls `list_volumes`, for those that the request needs, only while some volume is stopped.
-  void mark_if_blocked(RpcCall& call, absl::FunctionRef<std::vector<VolumeId>()> list_volumes);
+  // Tells admission control which volumes the request needs.
+  void declare_volumes(RpcCall& call, const std::vector<VolumeId>& volumes);
   Result<> handle_get(RpcCall& call, RpcCall::Message& message);
   Result<> handle_commit(RpcCall& call, RpcCall::Message& message);
   Result<> handle_scan(RpcCall& call, RpcCall::Message& message);

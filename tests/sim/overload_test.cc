@@ -134,51 +134,21 @@ TEST_P(SurgeTest, GoodputStaysAtTheCapacityAndEveryTransactionIsAnswered) {
   EXPECT_EQ(result.later_failure_count, 0);
 }
 
-// The other combinations of these parameters are known issues, below.
 std::vector<Surge> list_surges() {
-  std::vector<Surge> surges = {{.bottleneck = Bottleneck::kOneCpu, .nodes_per_site = 2, .load = 2}};
+  std::vector<Surge> surges = {{.bottleneck = Bottleneck::kOneCpu, .load = 5},
+                               {.bottleneck = Bottleneck::kLink, .nodes_per_site = 8, .load = 3}};
+  for (const Bottleneck bottleneck : {Bottleneck::kCpus, Bottleneck::kOneCpu})
+    surges.push_back({.bottleneck = bottleneck, .load = 2, .has_retry_storm = true});
   for (const Bottleneck bottleneck :
-       {Bottleneck::kCpus, Bottleneck::kLink, Bottleneck::kDisks, Bottleneck::kHotKey}) {
+       {Bottleneck::kCpus, Bottleneck::kOneCpu, Bottleneck::kLink, Bottleneck::kDisks, Bottleneck::kHotKey}) {
     surges.push_back({.bottleneck = bottleneck, .nodes_per_site = 2, .load = 2});
-    surges.push_back({.bottleneck = bottleneck, .load = 5});
-    surges.push_back(
-        {.bottleneck = bottleneck, .load = bottleneck == Bottleneck::kCpus ? 2 : 5, .has_retry_storm = true});
+    surges.push_back({.bottleneck = bottleneck, .load = 5, .has_retry_storm = true});
+    if (bottleneck != Bottleneck::kOneCpu) surges.push_back({.bottleneck = bottleneck, .load = 5});
   }
-  surges.push_back({.bottleneck = Bottleneck::kLink, .nodes_per_site = 8, .load = 3});
   return surges;
 }
 
 INSTANTIATE_TEST_SUITE_P(Sweep, SurgeTest, testing::ValuesIn(list_surges()), format_surge);
-
-// Known issue U9: refusals use the CPUs that are the bottleneck.
-using SurgeKnownIssueTest = testing::TestWithParam<Surge>;
-
-TEST_P(SurgeKnownIssueTest, GoodputIsExpectedToFallBelowTheCapacity) {
-  const SurgeResult result = run_surge(GetParam());
-  EXPECT_GE(result.first_goodput_share, 0.7);
-  EXPECT_GE(result.goodput_share, 0.7);
-  EXPECT_LT(result.timeout_share, kMaxTimeoutShare);
-  EXPECT_EQ(result.later_failure_count, 0);
-  ASSERT_LT(result.goodput_share, kMinGoodputShare) << "the bug is fixed: move the case to list_surges()";
-  GTEST_SKIP() << "expected failure: refusals take over a tenth of the capacity";
-}
-
-INSTANTIATE_TEST_SUITE_P(
-    Sweep, SurgeKnownIssueTest,
-    testing::Values(Surge{.bottleneck = Bottleneck::kOneCpu, .load = 5},
-                    Surge{.bottleneck = Bottleneck::kOneCpu, .load = 2, .has_retry_storm = true},
-                    Surge{.bottleneck = Bottleneck::kCpus, .load = 5, .has_retry_storm = true}),
-    format_surge);
-
-// Known issue U9. With four attempts for each refused call, refusals take most of the one CPU.
-TEST(OverloadTest, StormAt5xIsExpectedToCollapseTheGoodputOfOneCpu) {
-  const SurgeResult result = run_surge({.bottleneck = Bottleneck::kOneCpu, .has_retry_storm = true});
-  EXPECT_GE(result.goodput_share, 0.15);
-  EXPECT_LT(result.timeout_share, kMaxTimeoutShare);
-  EXPECT_EQ(result.later_failure_count, 0);
-  ASSERT_LT(result.goodput_share, 0.7) << "goodput has risen: move the case to SurgeKnownIssueTest";
-  GTEST_SKIP() << "expected failure: refusals take most of the capacity";
-}
 
 // Known issue F4: the backlog of a node with twice the others' costs is replication, which no window sees.
 TEST(OverloadTest, SlowNodeIsExpectedToCauseTimeouts) {

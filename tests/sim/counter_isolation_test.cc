@@ -1,0 +1,87 @@
+// Counter requests that wait for a failover, a lock or a slow machine must not get other requests refused.
+#include <gtest/gtest.h>
+
+#include "sim/counter_load.h"
+
+namespace twinstore::sim {
+namespace {
+
+struct SiteLoss {
+  const char* name;
+  // For each message and request.
+  Duration cpu_cost;
+  Duration local_latency = 1200us;
+  // Of South's nodes, which the hypervisor pauses for a quarter of the time, and for up to 250 ms at once.
+  PeerId stolen_node_count = 0;
+};
+
+class SiteLossTest : public testing::TestWithParam<SiteLoss> {
+ protected:
+  static constexpr uint32_t kNodesPerSite = 6;
+
+  void steal_cpu(PeerId node) {
+    const Duration pause = world.get_random().draw_logarithmic_duration(2ms, 250ms);
+    cluster.get_machine(node).pause();
+    world.schedule(pause, [this, node] { cluster.get_machine(node).resume(); });
+    world.schedule(4 * pause, [this, node] { steal_cpu(node); });
+  }
+
+  Scenario scenario{{.nodes_per_site = kNodesPerSite,
+                     .groups_per_site = 4,
+                     .keyspaces = {{"state", std::nullopt, 4 * kNodesPerSite}},
+                     .scrub_interval = 24h,
+                     .network = {.local_latency = GetParam().local_latency,
+                                 .link_latency = 2400us,
+                                 .link_bytes_per_second = 1'250'000'000},
+                     .cpu = CpuCosts{GetParam().cpu_cost, GetParam().cpu_cost, GetParam().cpu_cost / 20}}};
+  Cluster& cluster = scenario.get_cluster();
+  World& world = scenario.get_world();
+  CounterLoad load{
+      scenario, {.office_count = 8, .value_bytes = 200, .shared_key_count = 1'000'000, .lookup_skew = 0.9}};
+};
+
+TEST_P(SiteLossTest, FailsNoCounterRequestThatTheOtherSiteCanCarry) {
+  // Each node has the load of one of 48 under 2,000 transactions and 20,000 lookups a second.
+  constexpr CounterLoad::ByKind<double> kRates{.transactions = 500, .lookups = 5000};
+  for (PeerId index = 1; index <= GetParam().stolen_node_count; ++index) steal_cpu(kNodesPerSite + index);
+  const CounterLoad::Phase& healthy = load.run_phase(kRates, 3s);
+  for (const PeerId peer : cluster.list_peers(kNorth)) cluster.cut_power(peer);
+  const CounterLoad::Phase& outage = load.run_phase(kRates, 4s);
+  world.run_for(3s);
+  EXPECT_EQ(healthy.transactions.count_failures() + outage.transactions.count_failures(), 0);
+  EXPECT_EQ(healthy.lookups.count_failures() + outage.lookups.count_failures(), 0);
+  EXPECT_EQ(load.sum_client_statistics().busy_reply_count, 0U);
+  EXPECT_EQ(world.get_violation(), std::nullopt);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Sweep, SiteLossTest,
+    testing::Values(SiteLoss{.name = "StolenCpus", .cpu_cost = 80us, .stolen_node_count = 3},
+                    SiteLoss{.name = "NearlyFullCpus", .cpu_cost = 172us},
+                    SiteLoss{.name = "SlowNetwork", .cpu_cost = 80us, .local_latency = 25ms}),
+    [](const auto& info) { return info.param.name; });
+
+TEST(CounterIsolationTest, OverloadedKeyRefusesOnlyItsOwnCommits) {
+  const ClusterOptions options{.keyspaces = {{"north", kNorth, 6}, {"south", kSouth, 6}},
+                               .scrub_interval = 24h};
+  Scenario reference(options);
+  const double key_capacity = CounterLoad(reference, {.hot_key_probability = 1}).measure_capacity(24, 1s);
+
+  // A third of the transactions need the key, at twice its capacity.
+  Scenario scenario(options);
+  CounterLoad load(scenario, {.hot_key_probability = 1.0 / 3});
+  load.run_phase({.transactions = 2 * key_capacity}, 2s);
+  const CounterLoad::ByKind<double> rates{.transactions = 6 * key_capacity, .lookups = key_capacity};
+  const CounterLoad::Phase& start = load.run_phase(rates, 2s);
+  const CounterLoad::Phase& later = load.run_phase(rates, 3s);
+  scenario.get_world().run_for(3s);
+  EXPECT_GT(later.transactions.goodput_per_second, 0.98 * 5 * key_capacity);
+  EXPECT_LT(later.transactions.compute_percentile(0.6), 50ms);
+  EXPECT_EQ(start.transactions.timed_out_count + later.transactions.timed_out_count, 0);
+  EXPECT_EQ(start.lookups.count_failures() + later.lookups.count_failures(), 0);
+  scenario.require_valid_history();
+  EXPECT_EQ(scenario.get_world().get_violation(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace twinstore::sim
