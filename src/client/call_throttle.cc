@@ -34,6 +34,10 @@ void CallThrottle::wait_for_start(Time expiry, WaitHandler handler) {
 void CallThrottle::record_reply(bool has_succeeded) {
   --attempt_count_;
   if (limit_ && has_succeeded) *limit_ += kIncreasePerSuccess;
+  start_waiting_calls();
+}
+
+void CallThrottle::start_waiting_calls() {
   // The sweep fails an expired call, since its completion may destroy the client.
   for (auto entry = queue_.begin(); entry != queue_.end() && has_room();) {
     if (entry->expiry < runtime_.now()) {
@@ -71,6 +75,7 @@ void CallThrottle::sweep_queue() {
   }
   std::erase_if(queue_, [](const Entry& entry) { return !entry.handler; });
   is_sweep_scheduled_ = false;
+  start_waiting_calls();
   schedule_sweep();
   // A handler may destroy the client.
   const CancellationToken token = lifetime_.make_token();

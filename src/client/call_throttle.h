@@ -39,6 +39,7 @@ class CallThrottle {
   };
 
   [[nodiscard]] bool has_room() const { return !limit_ || attempt_count_ + 1 <= *limit_; }
+  void start_waiting_calls();
   void schedule_sweep();
   void sweep_queue();
 

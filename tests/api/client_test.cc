@@ -18,6 +18,7 @@ struct FakeNode {
   // Of record and admin calls; routes and health checks take 1 ms.
   Duration latency = 1ms;
   std::optional<Error> error;
+  bool is_overloaded = false;
 };
 
 // Two sites of 24 nodes. North's third node owns every key.
@@ -59,6 +60,7 @@ class ClientTest : public testing::Test, public HttpClient {
     if (is_call)
       response =
           node.error ? make_error_response(*node.error) : HttpResponse{.body = build_body(http_request)};
+    if (is_call && node.is_overloaded) response->headers.emplace_back(kOverloadedHeader, "true");
     if (node.is_refusing_connections) {
       response = make_error(ErrorCode::kUnavailable, "connection refused");
     } else if (node.is_silent || latency > timeout) {
@@ -262,6 +264,39 @@ TEST_F(ClientTest, BudgetLimitsRetriesAfterBusyReplies) {
   EXPECT_GT(calls.size(), 5000);
   EXPECT_LE(calls.size(), 5000 * 1.1 + 20);
   EXPECT_EQ(commit().error().code, ErrorCode::kResourceExhausted);
+}
+
+const FakeNode kOverloadedNode{.error = Error{ErrorCode::kResourceExhausted, "busy", 100},
+                               .is_overloaded = true};
+
+TEST_F(ClientTest, OverloadedNodeGetsOneAttemptPerRetryDelay) {
+  nodes[kOwner] = kOverloadedNode;
+  run_load(5000);
+  EXPECT_LE(calls.size(), 80);
+  const Result<v1::CommitResponse> result = commit();
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kResourceExhausted);
+}
+
+TEST_F(ClientTest, CallsWaitThroughAShortOverloadWithAnEmptyBudget) {
+  client = std::make_unique<Client>(runtime, *this, config, ClientOptions{.max_retry_tokens = 0});
+  ASSERT_TRUE(commit());
+  nodes[kOwner] = kOverloadedNode;
+  runtime.schedule(1s, [&] { nodes[kOwner] = {.latency = 10ms}; });
+  EXPECT_LT(run_load(3000), 1500ms);
+}
+
+TEST_F(ClientTest, ThrottledCallsFailOverFromANodeThatGoesSilent) {
+  nodes[kOwner] = kOverloadedNode;
+  runtime.schedule(300ms, [&] { nodes[kOwner] = {.is_silent = true}; });
+  EXPECT_LT(run_load(1000), 1s);
+}
+
+TEST_F(ClientTest, RepliesOfAnOverloadedNodeStopHedges) {
+  set_both_sites({.latency = 100ms, .is_overloaded = true});
+  runtime.schedule(500ms, [&] { set_both_sites({.latency = 600ms, .is_overloaded = true}); });
+  EXPECT_EQ(run_load(2000), 600ms);
+  EXPECT_EQ(calls.size(), 2000);
 }
 
 TEST_F(ClientTest, WriteWithAnUnknownOutcomeIsResentOutsideTheBudget) {

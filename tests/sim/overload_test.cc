@@ -14,6 +14,7 @@ struct Surge {
   // As a multiple of the capacity.
   int load = 5;
   bool has_retry_storm = false;
+  uint64_t seed = 1;
 };
 
 std::string format_surge(const testing::TestParamInfo<Surge>& info) {
@@ -51,7 +52,8 @@ class LimitedCluster {
  private:
   // With one disk group a site cannot serve alone, so no suspension of mirroring removes the bottleneck.
   static ClusterOptions make_options(const Surge& surge, AdmissionLaw admission) {
-    ClusterOptions options{.nodes_per_site = surge.nodes_per_site,
+    ClusterOptions options{.seed = surge.seed,
+                           .nodes_per_site = surge.nodes_per_site,
                            .groups_per_site = 1,
                            .copies_per_site = 1,
                            .control = {.admission = admission},
@@ -136,6 +138,7 @@ TEST_P(SurgeTest, GoodputStaysAtTheCapacityAndEveryTransactionIsAnswered) {
 
 std::vector<Surge> list_surges() {
   std::vector<Surge> surges = {{.bottleneck = Bottleneck::kOneCpu, .load = 5},
+                               {.bottleneck = Bottleneck::kSlowNode},
                                {.bottleneck = Bottleneck::kLink, .nodes_per_site = 8, .load = 3}};
   for (const Bottleneck bottleneck : {Bottleneck::kCpus, Bottleneck::kOneCpu})
     surges.push_back({.bottleneck = bottleneck, .load = 2, .has_retry_storm = true});
@@ -152,7 +155,7 @@ INSTANTIATE_TEST_SUITE_P(Sweep, SurgeTest, testing::ValuesIn(list_surges()), for
 
 // Known issue F4: the backlog of a node with twice the others' costs is replication, which no window sees.
 TEST(OverloadTest, SlowNodeIsExpectedToCauseTimeouts) {
-  const SurgeResult result = run_surge({.bottleneck = Bottleneck::kSlowNode});
+  const SurgeResult result = run_surge({.bottleneck = Bottleneck::kSlowNode, .seed = 2});
   EXPECT_GE(result.first_goodput_share, 0.7);
   EXPECT_GE(result.goodput_share, kMinGoodputShare);
   EXPECT_LT(result.timeout_share, 0.05);
