@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/placement.h"
+#include "common/check.h"
 #include "common/process_config.h"
 #include "common/stored_message.h"
 #include "common/token.h"
@@ -29,12 +30,16 @@ Topology make_topology(const ClusterOptions& options) {
       node.name = fmt::format("{}-{}", topology.site_names[site], node.id);
       node.peer_address = node.name + ":7000";
       node.client_address = node.name + ":7001";
+      const uint32_t machine_index = index / options.nodes_per_machine;
+      if (options.nodes_per_machine > 1)
+        node.machine = fmt::format("{}-m{}", topology.site_names[site], machine_index + 1);
+      const uint32_t group_index =
+          options.groups_per_site == options.nodes_per_site ? index : machine_index % options.groups_per_site;
       while (node.disks.size() < options.disks_per_node) {
         ++disk_count;
-        node.disks.push_back(
-            {.id = disk_count,
-             .name = fmt::format("d{}", disk_count),
-             .group = fmt::format("{}-g{}", topology.site_names[site], index % options.groups_per_site + 1)});
+        node.disks.push_back({.id = disk_count,
+                              .name = fmt::format("d{}", disk_count),
+                              .group = fmt::format("{}-g{}", topology.site_names[site], group_index + 1)});
       }
     }
   }
@@ -50,6 +55,10 @@ Topology make_topology(const ClusterOptions& options) {
     controller.peer_address = controller.name + ":7000";
   }
   return topology;
+}
+
+const std::string& get_machine_name(const NodeSpec& node) {
+  return node.machine.empty() ? node.name : node.machine;
 }
 
 std::string make_origin(const NodeSpec& node) { return "https://" + node.client_address; }
@@ -90,6 +99,7 @@ class Cluster::Host : public DiskOpener, public PeerHandler {
     }
     const NodeSpec& spec = topology.nodes.at(id - 1);
     NodeOptions options{.id = id,
+                        .machine = spec.machine,
                         .file_settings = file_settings,
                         .commit_limits = cluster_.options_.commit_limits,
                         .features = make_feature_support()};
@@ -119,7 +129,7 @@ class Cluster::Host : public DiskOpener, public PeerHandler {
   }
 
   void open_disk(DiskClaim claim, Completion<OpenedDisk> done) override {
-    cluster_.get_disk(claim.label.disk).open(claim, std::move(done));
+    cluster_.get_disk(claim.label.disk).open(machine_, claim, std::move(done));
   }
 
   std::unique_ptr<Node> node;
@@ -155,11 +165,8 @@ Cluster::Cluster(ClusterOptions options)
       http_network_(world_, network_) {
   std::vector<Machine*> controllers;
   for (const ProcessSpec* process : topology_.list_processes()) {
-    Machine& machine =
-        machines_.try_emplace(process->id, world_, process->id, process->name, process->site).first->second;
-    hosts_[process->id] = std::make_unique<Host>(*this, machine);
+    Machine& machine = add_host(*process);
     if (is_controller(process->id)) controllers.push_back(&machine);
-    if (!is_controller(process->id) && options_.cpu) machine.set_cpu_costs(*options_.cpu);
   }
   metadata_ = std::make_unique<MetadataCluster>(world_, network_, controllers,
                                                 controllers.size() - options_.spare_witness_count);
@@ -171,7 +178,9 @@ Cluster::Cluster(ClusterOptions options)
   }
   metadata_->add_observer([this](const wire::MapUpdate& update) {
     if (world_.is_tracing()) trace_map_update(update);
+    start_added_nodes(update);
     checker_->check_map_update(update);
+    check_copy_machines(update);
   });
   network_.add_observer([this](PeerId sender, PeerId /*receiver*/, const wire::PeerMessage& message) {
     if (!is_controller(sender)) checker_->observe_message(message);
@@ -181,6 +190,66 @@ Cluster::Cluster(ClusterOptions options)
 
 Cluster::~Cluster() {
   for (const auto& [id, host] : hosts_) host->stop();
+}
+
+Machine& Cluster::add_host(const ProcessSpec& process) {
+  Machine& machine =
+      machines_.try_emplace(process.id, world_, process.id, process.name, process.site).first->second;
+  hosts_[process.id] = std::make_unique<Host>(*this, machine);
+  if (!is_controller(process.id) && options_.cpu) machine.set_cpu_costs(*options_.cpu);
+  return machine;
+}
+
+void Cluster::start_added_nodes(const wire::MapUpdate& update) {
+  for (const wire::NodeInfo& row : update.nodes()) {
+    if (row.id() != topology_.nodes.size() + 1) continue;
+    NodeSpec node;
+    static_cast<ProcessSpec&>(node) = {row.id(), row.name(), row.site(), row.peer_address()};
+    node.client_address = row.client_url().substr(row.client_url().rfind('/') + 1);
+    node.machine = row.machine();
+    for (const wire::DiskInfo& disk : update.disks()) {
+      if (disk.node() == row.id() && disk.id() <= disks_.size()) node.disks.push_back({.id = disk.id()});
+    }
+    if (node.disks.empty()) continue;
+    TWINSTORE_PROBE("sim.hand_disks_over");
+    http_network_.set_handler(make_origin(node), add_host(node), nullptr);
+    topology_.nodes.push_back(std::move(node));
+    world_.schedule(world_.get_random().draw_logarithmic_duration(1ms, 1s),
+                    [this, id = row.id()] { start(id); });
+  }
+}
+
+std::array<size_t, 2> Cluster::count_copy_machines(const wire::VolumeInfo& volume) const {
+  std::array<std::set<std::string_view>, 2> machines;
+  for (const wire::Member& member : volume.config().members()) {
+    const NodeSpec& node = topology_.nodes.at(disks_.at(member.disk() - 1).get_machine().get_id() - 1);
+    if (member.is_in_sync()) machines.at(node.site).insert(get_machine_name(node));
+  }
+  return {machines[0].size(), machines[1].size()};
+}
+
+void Cluster::check_copy_machines(const wire::MapUpdate& update) {
+  for (const wire::VolumeInfo& volume : update.volumes()) {
+    for (const SiteId site : {kNorth, kSouth}) {
+      const auto copy_count =
+          std::ranges::count_if(volume.config().members(), [&](const wire::Member& member) {
+            return member.is_in_sync() && get_map().get_disk_site(member.disk()) == site;
+          });
+      if (volume.degraded_since_seconds() == 0 && copy_count >= options_.copies_per_site &&
+          count_copy_machines(volume)[site] < options_.copies_per_site) {
+        world_.report_violation("machines: {} counts as fully redundant, with one machine in site {}",
+                                describe_volume(volume.id()), site);
+      }
+    }
+  }
+}
+
+std::vector<PeerId> Cluster::list_machine_nodes(NodeId node) const {
+  std::vector<PeerId> nodes;
+  for (const NodeSpec& other : topology_.nodes) {
+    if (get_machine_name(other) == get_machine_name(topology_.nodes.at(node - 1))) nodes.push_back(other.id);
+  }
+  return nodes;
 }
 
 Machine& Cluster::get_machine(PeerId peer) { return machines_.at(peer); }
@@ -271,13 +340,11 @@ bool Cluster::is_fully_redundant() const {
          get_map().get_commit_logs().size() >= get_map().get_nodes().size() &&
          std::ranges::all_of(get_map().get_all_volumes(), [&](const auto& entry) {
            const wire::VolumeInfo& volume = entry.second;
-           std::array<uint32_t, 2> counts{};
            for (const wire::Member& member : volume.config().members()) {
              if (!member.is_in_sync() || !checker_->is_current(member)) return false;
-             ++counts.at(get_map().get_disk_site(member.disk()));
            }
            return volume.activated_epoch() == volume.config().epoch() &&
-                  std::ranges::min(counts) >= options_.copies_per_site;
+                  std::ranges::min(count_copy_machines(volume)) >= options_.copies_per_site;
          });
 }
 

@@ -27,8 +27,10 @@ inline constexpr PeerId kWitness = kFirstControllerId + 4;
 struct ClusterOptions {
   uint64_t seed = 1;
   uint32_t nodes_per_site = 3;
+  // So many consecutive nodes fail together. Each still has its own Machine, which stands for one process.
+  uint32_t nodes_per_machine = 1;
   uint32_t disks_per_node = 1;
-  // The nodes of a site are dealt to its groups in turn.
+  // The machines of a site are dealt to its groups in turn; with a group for each node, the nodes are.
   uint32_t groups_per_site = 3;
   uint32_t copies_per_site = 2;
   uint32_t witness_count = 1;
@@ -96,6 +98,8 @@ class Cluster {
   // Nodes first, then controllers.
   [[nodiscard]] std::vector<PeerId> list_peers(std::optional<SiteId> site = std::nullopt) const;
   [[nodiscard]] std::vector<PeerId> list_nodes(std::optional<SiteId> site = std::nullopt) const;
+  // The nodes that fail together with `node`, and itself.
+  [[nodiscard]] std::vector<PeerId> list_machine_nodes(NodeId node) const;
 
   // Including the spare ones.
   [[nodiscard]] std::vector<PeerId> list_witnesses() const { return list_peers(kWitnessSite); }
@@ -126,9 +130,15 @@ class Cluster {
   struct Office;
 
   void trace_map_update(const wire::MapUpdate& update) const;
+  Machine& add_host(const ProcessSpec& process);
+  // Those that have taken over disks. The former nodes still list these disks, as with an outdated file.
+  void start_added_nodes(const wire::MapUpdate& update);
+  // Of the in-sync members of `volume`, by SiteId. It does not rely on the map's machines.
+  [[nodiscard]] std::array<size_t, 2> count_copy_machines(const wire::VolumeInfo& volume) const;
+  void check_copy_machines(const wire::MapUpdate& update);
 
   const ClusterOptions options_;
-  const Topology topology_;
+  Topology topology_;
   World world_;
   Network network_;
   HttpNetwork http_network_;

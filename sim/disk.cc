@@ -12,14 +12,16 @@ constexpr Duration kOpenRetryInterval = 20ms;
 Disk::Disk(World& world, Machine& machine, DiskId id, DiskOptions options, DiskObserver& observer)
     : world_(world), machine_(machine), id_(id), options_(options), observer_(observer) {}
 
-void Disk::open(const DiskClaim& claim, Completion<OpenedDisk> done) {
-  world_.schedule_on(
-      machine_, world_.get_random().draw_duration(1ms, kOpenRetryInterval) + extra_latency_,
-      [this, claim, done = std::move(done)]() mutable { finish_open(claim, std::move(done)); });
+void Disk::open(Machine& machine, const DiskClaim& claim, Completion<OpenedDisk> done) {
+  world_.schedule_on(machine, world_.get_random().draw_duration(1ms, kOpenRetryInterval) + extra_latency_,
+                     [this, &machine, claim, done = std::move(done)]() mutable {
+                       finish_open(machine, claim, std::move(done));
+                     });
 }
 
-void Disk::finish_open(const DiskClaim& claim, Completion<OpenedDisk> done) {
-  if (store_ != nullptr || is_hung()) return open(claim, std::move(done));
+void Disk::finish_open(Machine& machine, const DiskClaim& claim, Completion<OpenedDisk> done) {
+  if (store_ != nullptr || is_hung()) return open(machine, claim, std::move(done));
+  machine_ = machine;
   if (is_failed_) return done(make_error(ErrorCode::kUnavailable, "disk {}: injected I/O error", id_));
   const DiskIdentity identity{.labels = image_.labels, .has_data = !image_.uuid.empty(), .uuid = image_.uuid};
   if (const Result<> accepted = claim.check_identity(identity); !accepted)

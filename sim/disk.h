@@ -55,7 +55,8 @@ class Disk {
  public:
   Disk(World& world, Machine& machine, DiskId id, DiskOptions options, DiskObserver& observer);
 
-  void open(const DiskClaim& claim, Completion<OpenedDisk> done);
+  // Waits while a store is open. The disk then belongs to `machine`.
+  void open(Machine& machine, const DiskClaim& claim, Completion<OpenedDisk> done);
 
   [[nodiscard]] DiskId get_id() const { return id_; }
   [[nodiscard]] Machine& get_machine() const { return machine_; }
@@ -114,11 +115,11 @@ class Disk {
  private:
   friend class SimulatedStore;
 
-  void finish_open(const DiskClaim& claim, Completion<OpenedDisk> done);
+  void finish_open(Machine& machine, const DiskClaim& claim, Completion<OpenedDisk> done);
   void fail_store(const char* error);
 
   World& world_;
-  Machine& machine_;
+  std::reference_wrapper<Machine> machine_;
   const DiskId id_;
   DiskOptions options_;
   DiskObserver& observer_;

@@ -108,7 +108,9 @@ std::vector<PeerId> FaultInjector::draw_peers() {
       if (const PeerId leader = cluster_.get_metadata().get_leader(); leader != 0) return {leader};
       [[fallthrough]];
     default:
-      return {cluster_.get_disk(draw_disks().front()).get_machine().get_id()};
+      const NodeId node = cluster_.get_disk(draw_disks().front()).get_machine().get_id();
+      const std::vector<PeerId> machine_nodes = cluster_.list_machine_nodes(node);
+      return machine_nodes.size() > 1 && random_.draw_chance(0.7) ? machine_nodes : std::vector{node};
   }
 }
 

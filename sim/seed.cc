@@ -7,6 +7,7 @@
 #include "sim/controller_operator.h"
 #include "sim/exactly_once_workload.h"
 #include "sim/fault_injector.h"
+#include "sim/machine_operator.h"
 #include "sim/scenario.h"
 #include "sim/transaction_workload.h"
 #include "sim/workload.h"
@@ -47,6 +48,15 @@ ClusterOptions draw_cluster_options(Random& random) {
                                         budget.credit_bytes / 2};
   }
   return options;
+}
+
+void draw_machines(Random& random, ClusterOptions& options) {
+  // Nodes per site, nodes per machine and disks per node. Only a node with two disks can be split.
+  using Shape = std::tuple<uint32_t, uint32_t, uint32_t>;
+  std::tie(options.nodes_per_site, options.nodes_per_machine, options.disks_per_node) =
+      random.choose<Shape>({{2, 1, 2}, {3, 1, 2}, {4, 2, 1}, {4, 2, 2}, {4, 3, 1}, {5, 2, 1}});
+  options.groups_per_site = random.choose({2U, options.nodes_per_site});
+  options.copies_per_site = random.choose({1, 2, 2, 2});
 }
 
 WorkloadOptions draw_workload_options(Random& random, bool uses_outcome_keys) {
@@ -115,7 +125,7 @@ void inject_lasting_fault(Cluster& cluster, Random& random) {
   }
   if (kind == 6) {
     cluster.cut_power(kWitness);
-    cluster.cut_power(peers.front());
+    for (const NodeId node : cluster.list_machine_nodes(peers.front())) cluster.cut_power(node);
   }
   // With three witnesses, any one of them may fail as well.
   if (cluster.get_options().witness_count == 3 && kind != 6) {
@@ -161,6 +171,8 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   const bool has_transactions = seed >= kFirstTransactionSeed && !has_only_exactly_once;
   // Hot keys are then read from copies too.
   if (has_transactions && random.draw_chance(0.8)) options.commit_limits.recent_write_period = 0s;
+  const bool has_machines = seed >= kFirstMachineSeed && seed % 11 < 3;
+  if (has_machines) draw_machines(random, options);
   Scenario scenario(options);
   Cluster& cluster = scenario.get_cluster();
   World& world = scenario.get_world();
@@ -178,10 +190,13 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   FaultInjector injector(cluster, draw_fault_options(random));
   std::optional<ControllerOperator> controller_operator;
   if (options.spare_witness_count > 0) controller_operator.emplace(scenario);
+  std::optional<MachineOperator> machine_operator;
+  if (has_machines) machine_operator.emplace(scenario);
   world.run_for(random.choose<Duration>({4s, 7s, 7s, 14s}));
   injector.stop();
   scenario.heal_cluster();
   if (controller_operator) controller_operator->finish_changes();
+  if (machine_operator) machine_operator->finish_changes();
   // Recovery starts under load.
   world.run_for(1s);
   if (workload) workload->stop();

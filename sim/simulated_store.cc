@@ -175,7 +175,7 @@ void SimulatedStore::finish_sync(size_t write_count) {
     LogWrite& write = log_writes_.front();
     persist_log_write(write);
     if (auto* callback = std::get_if<Task>(&write.content))
-      disk_.machine_.post(lifetime_.bind(std::move(*callback)));
+      disk_.get_machine().post(lifetime_.bind(std::move(*callback)));
     log_writes_.pop_front();
   }
   sync_start_time_.reset();

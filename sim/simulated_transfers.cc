@@ -129,7 +129,8 @@ void SimulatedStore::cancel_ingestions(VolumeId volume, std::optional<uint32_t> 
   std::erase_if(ingestions_, [&](auto& item) {
     auto& [space, ingestion] = item;
     if (space.volume != volume || space.generation != generation.value_or(space.generation)) return false;
-    for (const auto& done : ingestion.callbacks) disk_.machine_.post(lifetime_.bind([done] { done({}); }));
+    for (const auto& done : ingestion.callbacks)
+      disk_.get_machine().post(lifetime_.bind([done] { done({}); }));
     return true;
   });
 }

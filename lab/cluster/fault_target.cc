@@ -23,7 +23,8 @@ Result<FaultTarget> parse_fault_target(const Topology& topology, std::string_vie
 
   FaultTarget target{.is_disks_only = kind == "group" || kind == "disk"};
   for (const NodeSpec& node : topology.nodes) {
-    const bool is_whole_node = is_site_named(node.site) || is_named("node", node.name);
+    const bool is_whole_node = is_site_named(node.site) || is_named("node", node.name) ||
+                               is_named("machine", node.machine.empty() ? node.name : node.machine);
     FaultTarget::NodeDisks entry{.node = &node};
     for (const DiskSpec& disk : node.disks) {
       if (is_whole_node || is_named("group", disk.group) || is_named("disk", disk.name))
@@ -44,10 +45,11 @@ Result<FaultTarget> parse_fault_target(const Topology& topology, std::string_vie
 
   if (!target.list_processes().empty() || !target.link_directions.empty()) return target;
   if (targets_of_kind.empty()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "unknown target {:?}; expected all, site:NAME, node:NAME, group:NAME, disk:NAME, "
-                      "controller:NAME, link or link:FROM-TO",
-                      text);
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "unknown target {:?}; expected all, site:NAME, machine:NAME, node:NAME, group:NAME, disk:NAME, "
+        "controller:NAME, link or link:FROM-TO",
+        text);
   }
   return make_error(ErrorCode::kInvalidArgument, "unknown target {:?}; expected one of the {} from {} to {}",
                     text, targets_of_kind.size(), *targets_of_kind.begin(), *targets_of_kind.rbegin());

@@ -54,6 +54,9 @@ std::string format_topology(const LabLayout& layout) {
     for (uint32_t node_number = 1; node_number <= options.nodes_per_site; ++node_number) {
       const std::string name = fmt::format("{}-{:02}", site, node_number);
       append_process("nodes", name, site, {"peer", "client"});
+      if (options.nodes_per_machine > 1)
+        text +=
+            fmt::format("machine = \"{}-m{}\"\n", site, ((node_number - 1) / options.nodes_per_machine) + 1);
       text += "disks = [\n";
       for (uint32_t disk_number = 1; disk_number <= options.disks_per_node; ++disk_number) {
         text += fmt::format(

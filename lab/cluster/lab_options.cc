@@ -25,6 +25,9 @@ struct OptionInfo {
 template <typename Visitor>
 void visit_options(Visitor visit) {
   visit(OptionInfo{"nodes-per-site", "Storage nodes at each site"}, &LabOptions::nodes_per_site);
+  visit(
+      OptionInfo{"nodes-per-machine", "Consecutive nodes that form one machine, named SITE-m1, SITE-m2, ..."},
+      &LabOptions::nodes_per_machine);
   visit(OptionInfo{"disks-per-node", "Disks of each node"}, &LabOptions::disks_per_node);
   visit(OptionInfo{"disk-groups", "Disk groups at each site"}, &LabOptions::disk_groups);
   visit(OptionInfo{"copies-per-site", "Copies of each volume at each site: 1 or 2"},
@@ -36,8 +39,8 @@ void visit_options(Visitor visit) {
         &LabOptions::volume_count);
   visit(OptionInfo{"disk-mode", "real, modelled (SSD service times, files in /dev/shm) or modelled-hdd"},
         &LabOptions::disk_mode);
-  visit(OptionInfo{"cache-mib", "Block cache of each node"}, &LabOptions::cache_mib);
-  visit(OptionInfo{"write-buffer-mib", "Write buffers of each node"}, &LabOptions::write_buffer_mib);
+  visit(OptionInfo{"cache-mib", "Block cache of each machine"}, &LabOptions::cache_mib);
+  visit(OptionInfo{"write-buffer-mib", "Write buffers of each machine"}, &LabOptions::write_buffer_mib);
   visit(OptionInfo{"log-retention-mib", "Log that each disk keeps for resynchronization"},
         &LabOptions::log_retention_mib);
   visit(OptionInfo{"scrub-interval-s", "Seconds in which every file and every copy is verified"},
@@ -91,6 +94,7 @@ Result<> validate_lab_options(const LabOptions& options) {
                         maximum);
   };
   check_range("nodes-per-site", options.nodes_per_site, 1, 99);
+  check_range("nodes-per-machine", options.nodes_per_machine, 1, 99);
   check_range("disks-per-node", options.disks_per_node, 1, 99);
   check_range("link-rtt-ms", options.link_rtt_ms, 0, 1e4);
   check_range("link-buffer-ms", options.link_buffer_ms, 1, 1e4);

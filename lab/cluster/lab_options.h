@@ -16,6 +16,7 @@ namespace twinstore {
 // lab_options.cc describes each field. lab.json stores them.
 struct LabOptions {
   uint32_t nodes_per_site = 4;
+  uint32_t nodes_per_machine = 1;
   uint32_t disks_per_node = 2;
   uint32_t disk_groups = 4;
   uint32_t copies_per_site = 2;

@@ -1,62 +1,28 @@
-// The commands that add, remove, replace and suspend disks, nodes and sites, and those of guided recovery.
+// The commands that add, remove, replace and suspend disks, nodes, machines and sites, and those of guided
+// recovery.
 
+#include "cli/addition_command.h"
 #include "cli/change_command.h"
-#include "cli/path_argument.h"
-#include "net/cluster_directory.h"
 
 namespace twinstore {
 namespace {
-
-struct AdditionArguments {
-  Addition addition;
-  std::string cluster_directory;
-  bool is_dry_run = false;
-};
-
-Result<int> run_addition(const AdditionArguments& arguments, const ClientArguments& client_arguments) {
-  const auto client = client_arguments.create_client();
-  if (!client) return tl::unexpected(client.error());
-  const Addition& addition = arguments.addition;
-  const auto response =
-      extend_cluster_directory(arguments.cluster_directory, addition, [&](v1::AddDisksRequest request) {
-        request.set_is_dry_run(arguments.is_dry_run);
-        return (*client)->call_admin<v1::ChangeResponse>("AddDisks", request,
-                                                         client_arguments.get_call_options());
-      });
-  if (!response) return report_write_error(response.error());
-  client_arguments.is_json ? print_json(*response) : print_change(*response);
-  if (!arguments.is_dry_run && !client_arguments.is_json) {
-    fmt::print("Copy {}/{}{} to the machine, and {} the node.\n", arguments.cluster_directory,
-               addition.node_name, addition.site.empty() ? "/topology.toml" : "",
-               addition.site.empty() ? "restart" : "start");
-  }
-  return 0;
-}
 
 void add_addition_command(CLI::App& group, bool is_new_node) {
   CLI::App* command =
       group.add_subcommand("add", is_new_node ? "Add a node with its disks" : "Add disks to a node");
   const auto arguments = std::make_shared<AdditionArguments>();
-  Addition& addition = arguments->addition;
-  command->add_option("NODE", addition.node_name, "The node's name")->required();
-  command->add_option("DISK", addition.directories, "The disks' directories on the node's machine")
-      ->check(check_path_argument)
-      ->required();
-  command->add_option("--directory", arguments->cluster_directory, "The --output directory of init")
-      ->check(check_path_argument)
-      ->required();
-  command
-      ->add_option("--disk-group", addition.disk_group, "The hardware that fails together with these disks")
-      ->required(is_new_node);
+  command->add_option("NODE", arguments->addition.node_name, "The node's name")->required();
+  add_hardware_options(*command, arguments->addition, is_new_node);
   if (is_new_node) {
-    command->add_option("--site", addition.site, "The node's site")->required();
-    command->add_option("--peer-address", addition.peer_address, "host:port for nodes and controllers")
-        ->required();
-    command->add_option("--client-address", addition.client_address, "host:port for clients")->required();
+    command->add_option("--machine", arguments->addition.machine,
+                        "The node's machine; by default that of the nodes with the same host");
   }
-  command->add_flag("--dry-run", arguments->is_dry_run, "Check the change without applying it");
-  set_action(*command, [arguments, client = add_client_options(*command)] {
-    return run_addition(*arguments, *client);
+  add_directory_options(*command, *arguments);
+  set_action(*command, [arguments, is_new_node, client = add_client_options(*command)] {
+    return run_additions(*arguments, *client, {arguments->addition},
+                         fmt::format("Copy {}/{}{} to the machine, and {} the node.",
+                                     arguments->cluster_directory, arguments->addition.node_name,
+                                     is_new_node ? "" : "/topology.toml", is_new_node ? "start" : "restart"));
   });
 }
 
@@ -105,7 +71,7 @@ void add_loss_commands(CLI::App& disk_group, CLI::App& volume_group) {
       ->add_option_function<std::vector<std::string>>(
           "NAME",
           [declaration](const auto& names) { declaration->mutable_names()->Add(names.begin(), names.end()); },
-          "Disks, nodes or sites")
+          "Disks, nodes, machines or sites")
       ->required();
   set_confirmed_action(*declare, "DeclareLost", declaration);
 
@@ -125,17 +91,22 @@ void add_loss_commands(CLI::App& disk_group, CLI::App& volume_group) {
 void add_hardware_commands(CLI::App& app) {
   CLI::App& disk = get_command_group(app, "disk", "List and maintain disks");
   CLI::App& node = get_command_group(app, "node", "Run and manage storage nodes");
+  CLI::App& machine = get_command_group(app, "machine", "Maintain all nodes of a machine together");
   add_addition_command(disk, false);
   add_addition_command(node, true);
   add_named_command(disk, "remove", "Remove a drained disk", "RemoveDisks",
                     &v1::RemoveDisksRequest::mutable_disk);
   add_named_command(node, "remove", "Remove a drained node", "RemoveDisks",
                     &v1::RemoveDisksRequest::mutable_node);
+  add_named_command(machine, "remove", "Remove the nodes of a drained machine", "RemoveDisks",
+                    &v1::RemoveDisksRequest::mutable_machine);
   add_named_command(disk, "replace", "Fence a disk's data, before an empty disk takes its directory",
                     "ReplaceDisk", &v1::ReplaceDiskRequest::mutable_disk);
   v1::SetSuspendedRequest suspension;
   add_named_command(node, "resume", "End a suspension", "SetSuspended",
                     &v1::SetSuspendedRequest::mutable_node, suspension);
+  add_named_command(machine, "resume", "End a suspension", "SetSuspended",
+                    &v1::SetSuspendedRequest::mutable_machine, suspension);
   CLI::App& site = get_command_group(app, "site", "Maintain sites");
   const auto [resume, resumption] =
       add_named_command(site, "resume", "Resume mirroring to a site, once it has kept up on trial",
@@ -148,6 +119,8 @@ void add_hardware_commands(CLI::App& app) {
                     &v1::SetSuspendedRequest::mutable_site, suspension);
   add_named_command(node, "suspend", "Take a node out of every write set, before a restart", "SetSuspended",
                     &v1::SetSuspendedRequest::mutable_node, suspension);
+  add_named_command(machine, "suspend", "Take a machine out of every write set, before a restart",
+                    "SetSuspended", &v1::SetSuspendedRequest::mutable_machine, suspension);
   add_loss_commands(disk, get_command_group(app, "volume", "Show volumes and their copies"));
 }
 

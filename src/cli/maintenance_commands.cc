@@ -138,6 +138,8 @@ void add_maintenance_commands(CLI::App& app) {
                      &v1::SetDrainingRequest::mutable_disk, "Move every copy off a disk");
   add_drain_commands(get_command_group(app, "node", "Run and manage storage nodes"),
                      &v1::SetDrainingRequest::mutable_node, "Move every copy off a node");
+  add_drain_commands(get_command_group(app, "machine", "Maintain all nodes of a machine together"),
+                     &v1::SetDrainingRequest::mutable_machine, "Move every copy off a machine");
   add_drain_commands(get_command_group(app, "site", "Maintain sites"), &v1::SetDrainingRequest::mutable_site,
                      "Hand ownership of every volume to the other site");
   add_token_commands(get_command_group(app, "token", "Manage access tokens"));

@@ -1,4 +1,5 @@
 #include <spdlog/spdlog.h>
+#include <xxhash.h>
 
 #include <csignal>
 
@@ -6,6 +7,7 @@
 #include "cli/path_argument.h"
 #include "common/cpu_affinity.h"
 #include "common/files.h"
+#include "common/machine_names.h"
 #include "common/memory_limit.h"
 #include "net/http_server.h"
 #include "net/node_fault_injector.h"
@@ -48,9 +50,18 @@ StorageOptions make_storage_options(const ProcessConfig& config, const NodeSpec&
   return options;
 }
 
+// Containers share it, and virtual machines do not.
+uint64_t read_kernel_id() {
+  const Result<std::string> text = read_file("/proc/sys/kernel/random/boot_id");
+  return text ? XXH3_64bits(text->data(), text->size()) : 0;
+}
+
 NodeOptions make_node_options(const Topology& topology, const NodeSpec& node) {
-  NodeOptions options{
-      .id = node.id, .file_settings = topology.settings, .has_own_read_log = !topology.read_log_path.empty()};
+  NodeOptions options{.id = node.id,
+                      .machine = node.machine,
+                      .kernel_id = get_remote_host(node.peer_address).empty() ? 0 : read_kernel_id(),
+                      .file_settings = topology.settings,
+                      .has_own_read_log = !topology.read_log_path.empty()};
   for (const DiskSpec& disk : node.disks) {
     options.disks.push_back(disk.id);
     if (disk.is_commit_log_disk) options.commit_log_disks.insert(disk.id);

@@ -13,6 +13,10 @@ using Load = std::array<double, 3>;
 struct Tolerance {
   double ratio = 1;
   double margin = 0;
+
+  [[nodiscard]] bool is_exceeded(double source, double target) const {
+    return source > (ratio * target) + margin;
+  }
 };
 
 // Keeps every node within 25% of the mean, and the ownership, which is cheap to move, closer.
@@ -26,7 +30,16 @@ inline constexpr Tolerance kDiskTolerance{4.0 / 3, 0.9};
 inline bool is_move_useful(const Load& source, const Load& target,
                            const std::array<Tolerance, 3>& tolerances) {
   for (size_t index = 0; index < source.size() && source[index] >= target[index]; ++index) {
-    if (source[index] > tolerances[index].ratio * target[index] + tolerances[index].margin) return true;
+    if (tolerances[index].is_exceeded(source[index], target[index])) return true;
+  }
+  return false;
+}
+
+// If not, no move is useful to a disk whose load is at least `target` in every measure.
+inline bool exceeds_any_tolerance(const Load& source, const Load& target,
+                                  const std::array<Tolerance, 3>& tolerances) {
+  for (size_t index = 0; index < source.size(); ++index) {
+    if (tolerances[index].is_exceeded(source[index], target[index])) return true;
   }
   return false;
 }

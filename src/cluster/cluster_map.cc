@@ -98,6 +98,7 @@ void ClusterMap::put_rows(const wire::MapUpdate& update) {
   hash_ = update.hash();
   if (update.has_settings()) settings_ = update.settings();
   for (const auto& node : update.nodes()) nodes_.put(node);
+  if (!update.nodes().empty()) machines_ = MachineTable(get_nodes());
   for (const auto& disk : update.disks()) disks_.put(disk);
   for (const auto& volume : update.volumes())
     is_commit_log(volume.id()) ? commit_logs_.put(volume) : volumes_.put(volume);

@@ -8,6 +8,7 @@
 #include <set>
 #include <string_view>
 
+#include "cluster/machine_table.h"
 #include "cluster/row_table.h"
 #include "common/ids.h"
 #include "common/result.h"
@@ -36,6 +37,7 @@ class ClusterMap {
   [[nodiscard]] const wire::ClusterSettings& get_settings() const { return settings_; }
   [[nodiscard]] const std::map<NodeId, wire::NodeInfo>& get_nodes() const { return nodes_.get_rows(); }
   [[nodiscard]] const std::map<DiskId, wire::DiskInfo>& get_disks() const { return disks_.get_rows(); }
+  [[nodiscard]] const MachineTable& get_machines() const { return machines_; }
   // The volumes of the keyspaces.
   [[nodiscard]] const std::map<VolumeId, wire::VolumeInfo>& get_volumes() const {
     return volumes_.get_rows();
@@ -90,6 +92,7 @@ class ClusterMap {
   std::deque<uint64_t> ancestor_hashes_;
   wire::ClusterSettings settings_;
   RowTable<wire::NodeInfo> nodes_;
+  MachineTable machines_;
   RowTable<wire::DiskInfo> disks_;
   RowTable<wire::VolumeInfo> volumes_;
   RowTable<wire::VolumeInfo, kFirstCommitLogId> commit_logs_;

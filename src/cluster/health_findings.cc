@@ -398,6 +398,25 @@ void add_index_finding(const ClusterMap& map, const StatusEvidence& evidence, v1
                    action.c_str(), names);
 }
 
+void add_shared_machine_finding(const ClusterMap& map, const StatusEvidence& evidence,
+                                v1::GetStatusResponse& status) {
+  std::map<uint64_t, std::set<MachineId>> kernels;
+  for (const auto& [id, report] : evidence.node_reports)
+    kernels[report->kernel_id()].insert(map.get_machines().get_machine(id));
+  std::vector<std::string> names;
+  for (const auto& [id, report] : evidence.node_reports) {
+    if (report->kernel_id() != 0 && kernels.at(report->kernel_id()).size() > 1 &&
+        map.find_node(id) != nullptr)
+      names.push_back(map.get_node(id).name());
+  }
+  add_name_finding(
+      status, "MACHINE_SHARED", v1::HEALTH_OK,
+      "Nodes that count as separate machines but share one, whose failure can take several copies",
+      "If their site has no other machine, add one. Otherwise set the same `machine` in their "
+      "topology files, and restart them.",
+      names);
+}
+
 void add_identity_findings(const ClusterMap& map, const StatusEvidence& evidence,
                            v1::GetStatusResponse& status) {
   std::map<std::string, std::vector<std::string>> disks_by_cause;
@@ -549,6 +568,7 @@ void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
   for (const auto& [site, description] : evidence.slow_sites)
     *status.add_findings() = make_slow_site_finding(get_site_name(map, site), description);
   add_identity_findings(map, evidence, status);
+  add_shared_machine_finding(map, evidence, status);
   auto disk = status.mutable_disks()->begin();
   for (const auto& [id, row] : map.get_disks()) {
     if (disk->state() != v1::COMPONENT_STATE_UP)

@@ -3,8 +3,11 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 #include <utility>
+
+#include "common/median.h"
 
 namespace twinstore {
 namespace {
@@ -13,38 +16,46 @@ namespace {
 // cover a whole set. See journal/decisions/placement.md.
 constexpr size_t kReplicaSetsPerDisk = 12;
 
+// A file system's capacity varies a little with its contents.
+constexpr double kCapacityStepCount = 8;
+
+}  // namespace
+
 uint64_t hash_pair(VolumeId volume, DiskId disk) {
   const uint64_t pair = (uint64_t{volume} << 32) | disk;
   return XXH3_64bits(&pair, sizeof(pair));
 }
 
-}  // namespace
-
-Placement::Placement(const ClusterMap& map) {
+Placement::Placement(const ClusterMap& map, std::span<const uint64_t> capacities) : map_(map) {
   std::map<std::string_view, uint32_t> groups;
   slots_.resize(map.get_disks().empty() ? 0 : map.get_disks().rbegin()->first + 1);
   for (const auto& [id, disk] : map.get_disks()) {
     const auto group = groups.try_emplace(disk.group(), groups.size()).first;
-    slots_[id] = {.site = map.get_disk_site(id), .node = disk.node(), .group = group->second};
+    slots_[id] = {.site = map.get_disk_site(id),
+                  .node = disk.node(),
+                  .machine = map.get_machines().get_machine(disk.node()),
+                  .group = group->second};
     site_disks_[slots_[id].site].push_back(id);
     if (disk.node() >= node_loads_.size()) node_loads_.resize(disk.node() + 1);
   }
-  for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces())
-    first_volumes_.push_back(keyspace.first_volume());
-  std::ranges::sort(first_volumes_);
-  const std::vector<int32_t> node_counts(node_loads_.size());
-  keyspace_loads_.resize(first_volumes_.size() + 1,
-                         {node_counts, node_counts, std::vector<int32_t>(slots_.size())});
+  for (const SiteId site : {0U, 1U}) set_relative_capacities(site, capacities);
   for (const auto& [id, volume] : map.get_all_volumes()) count_config(id, volume.config(), 1);
 }
 
-size_t Placement::get_keyspace_index(VolumeId volume) const {
-  return is_commit_log(volume) ? 0
-                               : std::ranges::upper_bound(first_volumes_, volume) - first_volumes_.begin();
+void Placement::set_relative_capacities(SiteId site, std::span<const uint64_t> capacities) {
+  std::vector<DiskId> disks = site_disks_[site];
+  std::erase_if(disks, [&](DiskId disk) { return disk >= capacities.size() || capacities[disk] == 0; });
+  std::vector<uint64_t> known_capacities;
+  known_capacities.reserve(disks.size());
+  for (const DiskId disk : disks) known_capacities.push_back(capacities[disk]);
+  const auto median = static_cast<double>(select_lower_median(known_capacities));
+  for (const DiskId disk : disks) {
+    const double step_count = std::round(kCapacityStepCount * static_cast<double>(capacities[disk]) / median);
+    slots_[disk].relative_capacity = std::max(1.0, step_count) / kCapacityStepCount;
+  }
 }
 
 void Placement::count_config(VolumeId volume, const wire::VolumeConfig& config, int sign) {
-  KeyspaceLoad& keyspace = keyspace_loads_[get_keyspace_index(volume)];
   for (const wire::Member& member : config.members()) {
     DiskSlot& slot = slots_[member.disk()];
     NodeLoad& node = node_loads_[slot.node];
@@ -54,21 +65,18 @@ void Placement::count_config(VolumeId volume, const wire::VolumeConfig& config, 
       continue;
     }
     (member.is_leaving() ? slot.leaving_count : slot.replica_count) += sign;
-    if (!member.is_leaving()) {
-      node.replica_count += sign;
-      keyspace.node_replica_counts[slot.node] += sign;
-      keyspace.disk_replica_counts[member.disk()] += sign;
-    }
+    if (!member.is_leaving()) node.replica_count += sign;
     if (member.disk() != config.owner()) continue;
     slot.owned_count += sign;
     node.owned_count += sign;
-    keyspace.node_owned_counts[slot.node] += sign;
+    keyspace_owned_counts_.try_emplace(map_.find_volume_keyspace(volume), node_loads_.size())
+        .first->second[slot.node] += sign;
   }
 }
 
 bool Placement::is_independent(DiskId disk, std::span<const DiskId> others) const {
   return std::ranges::none_of(others, [&](DiskId other) {
-    return slots_[other].group == slots_[disk].group || slots_[other].node == slots_[disk].node;
+    return slots_[other].group == slots_[disk].group || slots_[other].machine == slots_[disk].machine;
   });
 }
 
@@ -79,6 +87,16 @@ size_t Placement::count_groups(std::span<const DiskId> disks) const {
         disks.first(index), [&](DiskId other) { return slots_[other].group == slots_[disks[index]].group; });
   }
   return count;
+}
+
+std::array<uint32_t, 2> Placement::count_site_machines(std::span<const DiskId> disks) const {
+  std::array<uint32_t, 2> counts{};
+  for (size_t index = 0; index < disks.size(); ++index) {
+    const DiskSlot& slot = slots_[disks[index]];
+    counts[slot.site] += std::ranges::none_of(
+        disks.first(index), [&](DiskId other) { return slots_[other].machine == slot.machine; });
+  }
+  return counts;
 }
 
 DiskId Placement::choose_disk(SiteId site, VolumeId volume, const CostFunction& get_cost,
@@ -92,11 +110,14 @@ DiskId Placement::choose_disk(SiteId site, VolumeId volume, const CostFunction& 
     if (cost < 0) continue;
     const DiskSlot& slot = slots_[disk];
     const NodeLoad& node = node_loads_[slot.node];
+    // Rounded down, so that large and small disks tie and share volumes.
+    const auto scale = [&](int32_t count) { return static_cast<int32_t>(count / slot.relative_capacity); };
     const std::tuple rank =
         is_commit_log(volume)
             ? std::tuple(cost, node.log_count, slot.log_count, 0, 0, hash_pair(volume, disk))
-            : std::tuple(cost, slot.replica_count, node.replica_count, owned_sign * node.owned_count,
-                         owned_sign * slot.owned_count, hash_pair(volume, disk));
+            : std::tuple(cost, scale(slot.replica_count), scale(node.replica_count),
+                         owned_sign * node.owned_count, owned_sign * slot.owned_count,
+                         hash_pair(volume, disk));
     if (best != 0 && rank >= best_rank) continue;
     best = disk;
     best_rank = rank;
@@ -104,30 +125,11 @@ DiskId Placement::choose_disk(SiteId site, VolumeId volume, const CostFunction& 
   return best;
 }
 
-std::vector<DiskId> Placement::list_lighter_disks(VolumeId volume, DiskId source) const {
-  const KeyspaceLoad& keyspace = keyspace_loads_[get_keyspace_index(volume)];
-  const auto get_load = [&](DiskId disk) {
-    const DiskSlot& slot = slots_[disk];
-    const double node_share = slot.node == slots_[source].node ? -0.5 : 0.5;
-    const double disk_share = disk == source ? -0.5 : 0.5;
-    return Load{(keyspace.node_replica_counts[slot.node] + node_share) /
-                    std::max(1, node_loads_[slot.node].disk_count),
-                keyspace.disk_replica_counts[disk] + disk_share, slot.replica_count + disk_share};
-  };
-  const Load source_load = get_load(source);
-  std::vector<DiskId> disks;
-  for (const DiskId disk : site_disks_[slots_[source].site]) {
-    if (is_move_useful(source_load, get_load(disk), {kNodeCopyTolerance, kDiskTolerance, kDiskTolerance}))
-      disks.push_back(disk);
-  }
-  std::ranges::sort(disks, {},
-                    [&](DiskId disk) { return std::pair(get_load(disk), hash_pair(volume, disk)); });
-  return disks;
-}
-
 Load Placement::get_owner_load(VolumeId volume, DiskId disk) const {
   const DiskSlot& slot = slots_[disk];
-  return {keyspace_loads_[get_keyspace_index(volume)].node_owned_counts[slot.node] + 0.5,
+  const auto counts =
+      keyspace_owned_counts_.find(is_commit_log(volume) ? nullptr : map_.find_volume_keyspace(volume));
+  return {(counts == keyspace_owned_counts_.end() ? 0 : counts->second[slot.node]) + 0.5,
           node_loads_[slot.node].owned_count + 0.5, slot.owned_count + 0.5};
 }
 

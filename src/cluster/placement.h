@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <array>
@@ -18,12 +19,18 @@ using DiskList = absl::InlinedVector<DiskId, 6>;
 // hold them, whatever `copies_per_site` is. A site that holds a log alone has the other site's too.
 inline constexpr size_t kCommitLogCopiesPerSite = 2;
 
+// Breaks ties between disks differently for each volume, which spreads a disk's volumes over many peers.
+uint64_t hash_pair(VolumeId volume, DiskId disk);
+
 // Where a disk is, and how much the map has put on it.
 struct DiskSlot {
   SiteId site = 0;
   NodeId node = 0;
+  MachineId machine = 0;
   // Equal for the disks of one disk group.
   uint32_t group = 0;
+  // Its capacity relative to the median of its site. Rounded, so that disks of one kind are equal.
+  double relative_capacity = 1;
   int32_t replica_count = 0;
   int32_t owned_count = 0;
   int32_t leaving_count = 0;
@@ -37,7 +44,8 @@ class Placement {
   // Returns the cost of adding a copy to a disk, which ranks before its load; negative excludes the disk.
   using CostFunction = std::function<int(DiskId)>;
 
-  explicit Placement(const ClusterMap& map);
+  // `map` outlives the placement. `capacities` has bytes by DiskId; a disk without any counts as the median.
+  explicit Placement(const ClusterMap& map, std::span<const uint64_t> capacities = {});
 
   [[nodiscard]] const DiskSlot& get_slot(DiskId disk) const { return slots_[disk]; }
   [[nodiscard]] int32_t get_node_log_count(DiskId disk) const {
@@ -48,27 +56,20 @@ class Placement {
   // Adds (`sign` 1) or removes (-1) the load of `config`.
   void count_config(VolumeId volume, const wire::VolumeConfig& config, int sign);
 
-  // Whether `disk` shares neither a disk group nor a node with any of `others`.
+  // Whether `disk` shares neither a disk group nor a machine with any of `others`.
   [[nodiscard]] bool is_independent(DiskId disk, std::span<const DiskId> others) const;
   [[nodiscard]] size_t count_groups(std::span<const DiskId> disks) const;
+  // By SiteId. Two copies on one machine count once towards a volume's target.
+  [[nodiscard]] std::array<uint32_t, 2> count_site_machines(std::span<const DiskId> disks) const;
 
-  // The cheapest and least loaded disk of `site`, or 0. Among equals it evens out the nodes' copies and
-  // owners, since one event loop serves them all. Further ties break differently for each volume, which
-  // spreads a disk's volumes over many peers.
+  // The cheapest disk of `site` that is least loaded for its capacity, or 0. Among equals it evens out the
+  // nodes' copies and owners, since one event loop serves them all.
   [[nodiscard]] DiskId choose_disk(SiteId site, VolumeId volume, const CostFunction& get_cost,
                                    bool is_owner = false) const;
 
-  // Adds `disk` to those by which its node's share of the copies is measured.
-  void count_record_disk(DiskId disk) { ++node_loads_[slots_[disk].node].disk_count; }
-  // The disks to which a copy of `volume` should move from `source` for balance alone, best first. Balance is
-  // per keyspace, whose volumes are alike in size and traffic: first over the nodes, in proportion to their
-  // disks, and then over the disks.
-  [[nodiscard]] std::vector<DiskId> list_lighter_disks(VolumeId volume, DiskId source) const;
   // The ownership of the keyspace on the node of `disk`, of all keyspaces there, and on the disk.
   [[nodiscard]] Load get_owner_load(VolumeId volume, DiskId disk) const;
   [[nodiscard]] bool is_owner_move_useful(VolumeId volume, DiskId owner, DiskId target) const;
-  // Equal for the volumes of one keyspace.
-  [[nodiscard]] size_t get_keyspace_index(VolumeId volume) const;
 
   // Chooses the members and owner of each of `volumes`, and counts their load. Copies in a site are
   // independent. Each disk joins a bounded number of distinct replica sets. A volume gets fewer than
@@ -84,28 +85,19 @@ class Placement {
     int32_t replica_count = 0;
     int32_t owned_count = 0;
     int32_t log_count = 0;
-    // See count_record_disk().
-    int32_t disk_count = 0;
   };
 
-  // By NodeId or DiskId.
-  struct KeyspaceLoad {
-    std::vector<int32_t> node_replica_counts;
-    std::vector<int32_t> node_owned_counts;
-    std::vector<int32_t> disk_replica_counts;
-  };
-
+  void set_relative_capacities(SiteId site, std::span<const uint64_t> capacities);
   // Until no move within a site is useful.
   void balance_owners(std::span<const VolumeId> volumes, std::vector<wire::VolumeConfig>& configs);
   [[nodiscard]] DiskList choose_site_copies(SiteId site, VolumeId volume, size_t copy_count,
                                             const CostFunction& get_cost, bool is_home) const;
 
+  const ClusterMap& map_;
   std::vector<DiskSlot> slots_;
   std::vector<NodeLoad> node_loads_;
-  // Ascending, one for each keyspace.
-  std::vector<VolumeId> first_volumes_;
-  // By get_keyspace_index().
-  std::vector<KeyspaceLoad> keyspace_loads_;
+  // By the volume's keyspace, and then by NodeId.
+  absl::flat_hash_map<const wire::KeyspaceInfo*, std::vector<int32_t>> keyspace_owned_counts_;
   std::array<std::vector<DiskId>, 2> site_disks_;
 };
 

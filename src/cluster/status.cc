@@ -251,7 +251,6 @@ class StatusBuilder {
 
     DiskList healthy;
     DiskList writable;
-    std::array<uint32_t, 2> site_copy_counts{};
     bool has_unknown_member = false;
     for (const wire::Member& member : config.members()) {
       const v1::ComponentState disk_state = get_incarnation_state(member.disk(), member.incarnation());
@@ -263,10 +262,8 @@ class StatusBuilder {
         state = member.is_in_sync() ? v1::REPLICA_STATE_IN_SYNC : v1::REPLICA_STATE_SYNCING;
         writable.push_back(member.disk());
       }
-      if (state == v1::REPLICA_STATE_IN_SYNC && is_usable_copy(volume, member)) {
+      if (state == v1::REPLICA_STATE_IN_SYNC && is_usable_copy(volume, member))
         healthy.push_back(member.disk());
-        ++site_copy_counts[map_.get_disk_site(member.disk())];
-      }
       summary.set_syncing_replica_count(summary.syncing_replica_count() + (member.is_in_sync() ? 0 : 1));
       summary.set_log_only_replica_count(summary.log_only_replica_count() + (member.is_log_only() ? 1 : 0));
       v1::ReplicaStatus& replica = add_replica(status, member.disk(), state);
@@ -276,6 +273,7 @@ class StatusBuilder {
     for (const wire::StaleCopy& copy : volume.stale())
       add_replica(status, copy.disk(), v1::REPLICA_STATE_STALE);
 
+    const std::array<uint32_t, 2> site_copy_counts = placement_.count_site_machines(healthy);
     const auto set_count = [&](auto setter, size_t count) {
       if (count > 0 || !has_unknown_member) (status.*setter)(count);
     };
@@ -366,6 +364,7 @@ class StatusBuilder {
     v1::NodeStatus& status = *status_.add_nodes();
     status.set_name(node.name());
     status.set_site(get_site_name(map_, node.site()));
+    status.set_machine(map_.get_machines().get_name(node.id()));
     status.set_client_url(node.client_url());
     status.set_owned_volume_count(node_totals_[node.id()].owned_count);
     const bool has_up_disk = node_totals_[node.id()].has_up_disk;

@@ -129,6 +129,7 @@ wire::MapUpdate make_initial_map(const ProcessConfig& config) {
     wire::NodeInfo& node_info = *map.add_nodes();
     describe_process(node, node_info);
     node_info.set_client_url("https://" + node.client_address);
+    node_info.set_machine(node.machine);
     for (const DiskSpec& disk : node.disks) {
       wire::DiskInfo& info = *map.add_disks();
       info.set_id(disk.id);

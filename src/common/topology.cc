@@ -4,10 +4,13 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <map>
 #include <sstream>
 
 #include "common/address.h"
+#include "common/machine_layout.h"
+#include "common/machine_names.h"
 #include "common/text.h"
 #include "common/toml_reader.h"
 
@@ -58,8 +61,13 @@ class TopologyParser {
     return name;
   }
 
-  std::string read_unique_address(TomlReader& table, const std::string& key) {
+  std::string read_unique_address(TomlReader& table, const std::string& key, size_t port_increment = 0) {
     std::string address = table.get_address(key);
+    if (port_increment > 0) {
+      const Result<std::string> next = add_to_port(address, port_increment);
+      if (!next) table.fail_field(key, next.error().message);
+      address = *next;
+    }
     const std::string host = parse_address(address)->host;
     if (host == "0.0.0.0" || host == "::") {
       table.fail_field(key, fmt::format("other processes cannot dial {}; to bind it, use listen_overrides in "
@@ -88,101 +96,216 @@ class TopologyParser {
     }
   }
 
+  // A table of [[nodes]] or [[machines]], and the indexes of the nodes that it describes.
+  struct NodeTable {
+    TomlReader table;
+    size_t first_index = 0;
+    size_t node_count = 1;
+    std::vector<DiskSpec> disks{};
+  };
+
   void read_nodes(TomlReader& root) {
     const size_t group_count = root.get_integer("disk_groups_per_site", 2, 1000, 4);
-    std::vector<TomlReader> tables = root.get_tables("nodes");
-    if (tables.size() > kMaxNodeCount) {
-      root.fail_field("nodes", fmt::format("{} nodes exceed the limit of {}", tables.size(), kMaxNodeCount));
+    std::vector<NodeSpec>& nodes = topology_.nodes;
+    std::vector<NodeTable> tables;
+    for (TomlReader& table : root.get_tables("nodes")) tables.push_back({table});
+    const size_t node_table_count = tables.size();
+    for (TomlReader& table : root.get_tables("machines")) tables.push_back({table});
+    for (size_t index = 0; index < tables.size(); ++index) {
+      NodeTable& entry = tables[index];
+      entry.first_index = nodes.size();
+      entry.disks = read_disks(entry.table);
+      if (index < node_table_count) {
+        read_node(entry.table, nodes.size() + 1);
+      } else {
+        read_machine(entry, tables.size());
+      }
+      if (nodes.size() > kMaxNodeCount)
+        entry.table.fail_field("name", fmt::format("the nodes exceed the limit of {}", kMaxNodeCount));
     }
-    std::array<size_t, 2> node_counts{};
-    for (TomlReader& table : tables) {
+
+    const std::vector<std::string> machines = topology_.list_machine_names();
+    std::array<std::map<std::string, size_t>, 2> machine_indexes;
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      std::map<std::string, size_t>& indexes = machine_indexes[nodes[index].site];
+      indexes.emplace(machines[index], indexes.size());
+    }
+    for (NodeTable& entry : tables) {
+      const SiteId site = nodes[entry.first_index].site;
+      const std::string& machine = machines[entry.first_index];
+      // A machine lies in one group, unless it runs one node and the site has fewer machines than groups.
+      const size_t step =
+          std::ranges::count(machines, machine) > 1 ? group_count : machine_indexes[site].size();
+      std::vector<std::string> groups;
+      for (size_t group = machine_indexes[site].at(machine) % group_count; group < group_count; group += step)
+        groups.push_back(fmt::format("{}-g{}", topology_.site_names[site], group + 1));
+      assign_disks(entry, groups);
+      entry.table.reject_unknown_keys();
+    }
+    for (SiteId site = 0; site < 2; ++site) check_site(root, site, machine_indexes[site].size());
+  }
+
+  NodeSpec& read_node(TomlReader& table, NodeId id) {
+    NodeSpec& node = topology_.nodes.emplace_back();
+    node.id = id;
+    read_process(table, topology_.site_names, node);
+    node.client_address = read_unique_address(table, "client_address");
+    claim_value(table, "name", fmt::format("node id {}", node.id));
+    node.machine = table.get_string("machine", "");
+    node.origin = node.machine.empty() ? node.name : node.machine;
+    if (!node.machine.empty()) check_machine(table, "machine", node);
+    return node;
+  }
+
+  void check_machine(const TomlReader& table, const std::string& key, const NodeSpec& node) {
+    check_name(table, key, node.machine);
+    if (machine_sites_.emplace(node.machine, node.site).first->second != node.site)
+      table.fail_field(key, fmt::format("machine {:?} is in both sites", node.machine));
+  }
+
+  // The nodes of a machine have consecutive ports.
+  void read_machine(NodeTable& entry, size_t machine_count) {
+    TomlReader& table = entry.table;
+    const size_t disk_count = std::ranges::count(entry.disks, false, &DiskSpec::is_commit_log_disk);
+    if (disk_count == 0) table.fail_field("disks", "expected a disk that holds volumes");
+    const size_t core_count =
+        table.get_integer("cores", 1, 4096, table.has_key("node_count") ? std::optional(1) : std::nullopt);
+    entry.node_count = table.get_integer("node_count", 1, std::min(disk_count, kMaxNodesPerMachine),
+                                         choose_node_count(core_count, disk_count, machine_count));
+    const std::string machine = read_unique_name(table, "machine");
+    for (size_t index = 0; index < entry.node_count; ++index) {
       NodeSpec& node = topology_.nodes.emplace_back();
       node.id = topology_.nodes.size();
-      read_node(table, node);
-      ++node_counts[node.site];
+      node.name = format_machine_node_name(machine, index);
+      node.machine = node.origin = machine;
+      node.site = table.get_choice("site", topology_.site_names);
+      check_name(table, "name", node.name);
+      check_machine(table, "name", node);
+      claim_value(table, "name", fmt::format("process name {:?}", node.name));
+      claim_value(table, "name", fmt::format("node id {}", node.id));
+      node.peer_address = read_unique_address(table, "peer_address", index);
+      node.client_address = read_unique_address(table, "client_address", index);
     }
-    std::array<size_t, 2> next_indexes{};
-    for (NodeSpec& node : topology_.nodes) {
-      // A node lies in one group, unless the site has fewer nodes than groups.
-      std::vector<std::string> groups;
-      for (size_t group = next_indexes[node.site]++ % group_count; group < group_count;
-           group += node_counts[node.site]) {
-        groups.push_back(fmt::format("{}-g{}", topology_.site_names[node.site], group + 1));
-      }
-      read_disks(tables[node.id - 1], groups, node);
-      tables[node.id - 1].reject_unknown_keys();
-    }
-    for (SiteId site = 0; site < 2; ++site) check_site(root, site, node_counts[site]);
   }
 
   // The controller assigned an addition's ids, so they do not depend on its position in the file.
   void read_addition(TomlReader& table) {
-    auto node = std::ranges::find(topology_.nodes, table.get_string("name"), &NodeSpec::name);
-    if (table.has_key("node_id")) {
-      node = topology_.nodes.emplace(topology_.nodes.end());
-      node->id = table.get_integer("node_id", 1, kFirstControllerId - 1);
-      read_node(table, *node);
-    } else if (node == topology_.nodes.end()) {
-      table.fail_field("name", "expected the name of a node");
+    std::vector<NodeSpec>& nodes = topology_.nodes;
+    const bool is_new_node = table.has_key("node_id");
+    if (is_new_node) read_node(table, table.get_integer("node_id", 1, kFirstControllerId - 1));
+    NodeSpec& node = find_named_node(table, "name");
+    if (is_new_node && table.has_key("source_node")) {
+      move_disks(table, find_named_node(table, "source_node"), node);
+    } else {
+      next_disk_id_ = table.get_integer("first_disk_id", 1, kMaxNodeCount * kMaxDisksPerNode);
+      const std::string group = is_new_node ? table.get_string("disk_group") : node.disks.back().group;
+      NodeTable entry{table, static_cast<size_t>(&node - nodes.data())};
+      entry.disks = read_disks(entry.table);
+      assign_disks(entry, {group});
+      table = entry.table;
     }
-    next_disk_id_ = table.get_integer("first_disk_id", 1, kMaxNodeCount * kMaxDisksPerNode);
-    const std::string group = node->disks.empty() ? table.get_string("disk_group") : node->disks.back().group;
-    read_disks(table, {group}, *node);
     table.reject_unknown_keys();
   }
 
-  void read_node(TomlReader& table, NodeSpec& node) {
-    read_process(table, topology_.site_names, node);
-    node.client_address = read_unique_address(table, "client_address");
-    claim_value(table, "name", fmt::format("node id {}", node.id));
+  NodeSpec& find_named_node(TomlReader& table, const std::string& key) {
+    const auto node = std::ranges::find(topology_.nodes, table.get_string(key), &NodeSpec::name);
+    if (node == topology_.nodes.end()) table.fail_field(key, "expected the name of a node");
+    return *node;
   }
 
-  void read_disks(TomlReader& table, const std::vector<std::string>& default_groups, NodeSpec& node) {
-    const toml::array& elements = table.get_array("disks");
-    if (elements.empty() || node.disks.size() + elements.size() > kMaxDisksPerNode) {
-      table.fail_field("disks", fmt::format("expected 1 to {} disks", kMaxDisksPerNode));
+  // The disks keep their ids and names, and need absolute directories to keep their data.
+  static void move_disks(TomlReader& table, NodeSpec& source, NodeSpec& node) {
+    node.origin = source.origin;
+    for (const toml::node& element : table.get_array("disks")) {
+      const auto disk = std::ranges::find(source.disks, element.value_or(std::string()), &DiskSpec::name);
+      if (disk == source.disks.end() || !disk->directory.is_absolute()) {
+        table.fail_field("disks", fmt::format("{:?} is no disk of node {} with an absolute directory",
+                                              element.value_or(std::string()), source.name));
+      }
+      node.disks.push_back(*disk);
+      source.disks.erase(disk);
     }
-    for (size_t index = 0; index < elements.size(); ++index) {
-      DiskSpec& disk = node.disks.emplace_back();
-      disk.id = next_disk_id_++;
-      claim_value(table, "disks", fmt::format("disk id {}", disk.id));
-      disk.name = fmt::format("{}-d{:02}", node.name, node.disks.size());
-      disk.group = table.get_string("disk_group", default_groups[index % default_groups.size()]);
-      if (const toml::table* fields = elements[index].as_table()) {
-        TomlReader disk_table(*fields, table.get_field_path(fmt::format("disks[{}]", index)));
+    if (node.disks.empty() || source.disks.empty()) table.fail_field("disks", "both nodes need a disk");
+  }
+
+  // Without ids and names, and with only the groups that the disks state themselves.
+  static std::vector<DiskSpec> read_disks(TomlReader& table) {
+    std::vector<DiskSpec> disks;
+    for (const toml::node& element : table.get_array("disks")) {
+      DiskSpec& disk = disks.emplace_back();
+      if (const toml::table* fields = element.as_table()) {
+        TomlReader disk_table(*fields, table.get_field_path(fmt::format("disks[{}]", disks.size() - 1)));
         disk.directory = disk_table.get_string("directory");
-        disk.group = disk_table.get_string("group", disk.group);
+        disk.group = disk_table.get_string("group", "");
         disk.is_commit_log_disk = disk_table.get_choice("holds", {"all", "commit-logs"}, 0) == 1;
         disk_table.reject_unknown_keys();
       } else {
-        disk.directory = elements[index].value_or(std::string());
+        disk.directory = element.value_or(std::string());
         if (disk.directory.empty()) table.fail_field("disks", "expected non-empty strings or tables");
       }
-      check_name(table, table.has_key("disk_group") ? "disk_group" : "disks", disk.group);
-      if (group_sites_.emplace(disk.group, node.site).first->second != node.site) {
-        table.fail_field("disks", fmt::format("disk group {:?} is in both sites", disk.group));
+    }
+    if (disks.empty()) table.fail_field("disks", fmt::format("expected 1 to {} disks", kMaxDisksPerNode));
+    return disks;
+  }
+
+  // Several nodes divide the disks that hold volumes, and each gets a directory on a commit log disk.
+  void assign_disks(NodeTable& entry, const std::vector<std::string>& default_groups) {
+    std::vector<DiskSpec>& disks = entry.disks;
+    for (size_t index = 0; index < disks.size(); ++index) {
+      const std::string group =
+          entry.table.get_string("disk_group", default_groups[index % default_groups.size()]);
+      if (disks[index].group.empty()) disks[index].group = group;
+    }
+    const size_t volume_disk_count =
+        entry.node_count == 1
+            ? disks.size()
+            : std::stable_partition(disks.begin(), disks.end(), std::not_fn(&DiskSpec::is_commit_log_disk)) -
+                  disks.begin();
+    for (size_t node_index = 0; node_index < entry.node_count; ++node_index) {
+      NodeSpec& node = topology_.nodes[entry.first_index + node_index];
+      for (size_t index = 0; index < volume_disk_count; ++index) {
+        if (get_node_index(index, volume_disk_count, entry.node_count) == node_index)
+          add_disk(entry.table, disks[index], node);
       }
-      const std::string location =
-          disk.directory.is_absolute() ? parse_address(node.peer_address)->host : "node " + node.name;
-      claim_value(
-          table, "disks",
-          fmt::format("directory {} on {}", (disk.directory / "").lexically_normal().string(), location));
+      if (volume_disk_count == disks.size()) continue;
+      DiskSpec log_disk = disks[volume_disk_count + (node_index % (disks.size() - volume_disk_count))];
+      log_disk.directory /= node.name;
+      add_disk(entry.table, std::move(log_disk), node);
     }
   }
 
-  void check_site(const TomlReader& root, SiteId site, size_t node_count) const {
+  void add_disk(const TomlReader& table, DiskSpec disk, NodeSpec& node) {
+    // It also counts the disks that other nodes have taken, which keep their names.
+    const size_t number = ++disk_counts_[node.name];
+    if (number > kMaxDisksPerNode)
+      table.fail_field("disks", fmt::format("expected 1 to {} disks", kMaxDisksPerNode));
+    disk.id = next_disk_id_++;
+    claim_value(table, "disks", fmt::format("disk id {}", disk.id));
+    disk.name = fmt::format("{}-d{:02}", node.name, number);
+    check_name(table, table.has_key("disk_group") ? "disk_group" : "disks", disk.group);
+    if (group_sites_.emplace(disk.group, node.site).first->second != node.site)
+      table.fail_field("disks", fmt::format("disk group {:?} is in both sites", disk.group));
+    const std::string location =
+        disk.directory.is_absolute() ? parse_address(node.peer_address)->host : "node " + node.name;
+    claim_value(
+        table, "disks",
+        fmt::format("directory {} on {}", (disk.directory / "").lexically_normal().string(), location));
+    node.disks.push_back(std::move(disk));
+  }
+
+  void check_site(const TomlReader& root, SiteId site, size_t machine_count) const {
     std::set<std::string> groups;
     for (const NodeSpec& node : topology_.nodes) {
       for (const DiskSpec& disk : node.disks) {
         if (node.site == site && !disk.is_commit_log_disk) groups.insert(disk.group);
       }
     }
-    const size_t group_count = groups.size();
     // Even with one copy per site, a surviving site needs two failure domains to take writes.
-    if (node_count < 2 || group_count < 2) {
-      root.fail_field("nodes", fmt::format("site {} has {} nodes and {} disk groups; it needs at least 2 of "
-                                           "each to take writes while the other site is down",
-                                           topology_.site_names[site], node_count, group_count));
+    if (machine_count < 2 || groups.size() < 2) {
+      root.fail_field(root.has_key("machines") ? "machines" : "nodes",
+                      fmt::format("site {} has {} machines and {} disk groups; it needs at least 2 of "
+                                  "each to take writes while the other site is down",
+                                  topology_.site_names[site], machine_count, groups.size()));
     }
   }
 
@@ -302,6 +425,9 @@ class TopologyParser {
   Topology& topology_;
   std::map<std::string, std::string> claims_;
   std::map<std::string, SiteId> group_sites_;
+  std::map<std::string, SiteId> machine_sites_;
+  // By node name.
+  std::map<std::string, size_t> disk_counts_;
   DiskId next_disk_id_ = 1;
 };
 
@@ -317,6 +443,14 @@ const NodeSpec* Topology::find_node(std::string_view name) const { return find_b
 
 const ControllerSpec* Topology::find_controller(std::string_view name) const {
   return find_by_name(controllers, name);
+}
+
+std::vector<std::string> Topology::list_machine_names() const {
+  std::vector<NodeLocation> locations;
+  locations.reserve(nodes.size());
+  for (const NodeSpec& node : nodes)
+    locations.push_back({node.name, node.site, node.peer_address, node.machine});
+  return name_machines(locations);
 }
 
 std::vector<const ProcessSpec*> Topology::list_processes() const {

@@ -46,6 +46,11 @@ struct ProcessSpec {
 struct NodeSpec : ProcessSpec {
   std::string client_address;
   std::vector<DiskSpec> disks;
+  // Empty unless the file names the node's machine. See Topology::list_machine_names().
+  std::string machine;
+  // Equal for the nodes that divide the memory sizes which the file states: those of one named machine, or a
+  // node and those that were split from it.
+  std::string origin;
 };
 
 struct ControllerSpec : ProcessSpec {
@@ -65,7 +70,7 @@ struct KeyspaceSpec {
 };
 
 struct StorageSpec {
-  // Per node, shared by its disks. 0 sizes them from the machine's memory.
+  // Per NodeSpec::origin, shared by its disks. 0 sizes them from the machine's memory.
   uint64_t cache_bytes = 0;
   uint64_t write_buffer_bytes = 0;
   // Per disk. 0 selects the default of StorageOptions.
@@ -76,8 +81,8 @@ struct StorageSpec {
 };
 
 // A validated topology file with its defaults filled in. docs/deployment.md describes the format.
-// Node, disk and controller ids follow the order of the file, except in [[additions]] and
-// [[controller_additions]], which name theirs. Removed hardware stays in the file.
+// Node, disk and controller ids follow the order of the file, with [[nodes]] before [[machines]].
+// [[additions]] and [[controller_additions]] name theirs. Removed hardware stays in the file.
 struct Topology {
   std::vector<std::string> site_names;
   uint32_t copies_per_site = 2;
@@ -95,6 +100,8 @@ struct Topology {
   // These return null if there is none.
   [[nodiscard]] const NodeSpec* find_node(std::string_view name) const;
   [[nodiscard]] const ControllerSpec* find_controller(std::string_view name) const;
+  // The result of name_machines() for each of `nodes`.
+  [[nodiscard]] std::vector<std::string> list_machine_names() const;
   // The nodes, then the controllers.
   [[nodiscard]] std::vector<const ProcessSpec*> list_processes() const;
 };

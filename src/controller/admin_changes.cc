@@ -58,7 +58,7 @@ Result<AdminChange> plan_site_drain(const ClusterMap& map, const ClusterView& vi
 // Checks that every copy on `draining` has a disk to move to.
 Result<> check_drain_targets(const ClusterMap& map, const ClusterView& view,
                              const std::set<DiskId>& draining) {
-  const Placement placement(map);
+  const Placement placement = make_placement(map, view);
   SpaceLedger space(map, view);
   const auto is_staying = [&](DiskId disk) {
     return !draining.contains(disk) && !map.get_disk(disk).is_draining();
@@ -96,11 +96,9 @@ Result<> check_drain_targets(const ClusterMap& map, const ClusterView& view,
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
                                 const v1::SetDrainingRequest& request) {
   if (request.has_site()) return plan_site_drain(map, view, request);
-  if (!request.has_disk() && !request.has_node()) {
-    return make_error(ErrorCode::kInvalidArgument, "one of disk, node and site is required");
-  }
-  const std::string& name = request.has_disk() ? request.disk() : request.node();
-  const std::string_view kind = request.has_disk() ? "disk" : "node";
+  if (request.target_case() == v1::SetDrainingRequest::TARGET_NOT_SET)
+    return make_error(ErrorCode::kInvalidArgument, "one of disk, node, machine and site is required");
+  const auto [kind, name] = get_hardware_target(request);
   AdminChange change{.event_code = request.is_draining() ? "DRAIN_STARTED" : "DRAIN_ENDED"};
   const Result<std::set<DiskId>> selected = select_disks(map, kind, name);
   if (!selected) return tl::unexpected(selected.error());
@@ -161,11 +159,11 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   *rows.mutable_settings() = change.update.settings();
   ClusterMap next_map;
   if (const Result<> applied = next_map.apply(rows); !applied) return tl::unexpected(applied.error());
-  PlanContext context{next_map, view, Placement(next_map)};
+  PlanContext context{next_map, view, make_placement(next_map, view)};
   if (create_keyspace_volumes(context, change.update)) return change;
   return make_error(ErrorCode::kFailedPrecondition,
                     "refused: the volumes of keyspace {} need two disks that are up and not draining, and "
-                    "share neither a node nor a disk group",
+                    "share neither a machine nor a disk group",
                     request.name());
 }
 

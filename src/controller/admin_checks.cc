@@ -38,9 +38,10 @@ Result<std::set<DiskId>> select_disks(const ClusterMap& map, std::string_view ki
   std::set<DiskId> disks;
   for (const auto& [id, disk] : map.get_disks()) {
     const wire::NodeInfo& node = map.get_node(disk.node());
-    if (name == (kind == "disk"   ? disk.name()
-                 : kind == "node" ? node.name()
-                                  : get_site_name(map, node.site())))
+    if (name == (kind == "disk"      ? disk.name()
+                 : kind == "node"    ? node.name()
+                 : kind == "machine" ? map.get_machines().get_name(node.id())
+                                     : get_site_name(map, node.site())))
       disks.insert(id);
   }
   if (disks.empty())

@@ -16,6 +16,12 @@ Result<> validate_name(std::string_view field, const std::string& name);
 Result<SiteId> find_site(const ClusterMap& map, const std::string& name);
 // The disks of the "disk", "node" or "site" `name`; at least one.
 Result<std::set<DiskId>> select_disks(const ClusterMap& map, std::string_view kind, const std::string& name);
+// The arguments of select_disks() for a request that names a disk, a node or a machine.
+std::pair<std::string_view, std::string> get_hardware_target(const auto& request) {
+  if (request.has_machine()) return {"machine", request.machine()};
+  if (request.has_node()) return {"node", request.node()};
+  return {"disk", request.disk()};
+}
 
 // Fails, naming the volumes and commit logs, if `is_at_risk` selects any.
 Result<> check_volumes(const ClusterMap& map, std::string_view problem, const VolumePredicate& is_at_risk);

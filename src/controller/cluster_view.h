@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -71,11 +72,13 @@ struct ClusterView {
   std::set<NodeId> slow_nodes;
   // As slow, but only reported: their peers cannot take their work.
   std::set<NodeId> slow_nodes_on_commit_path;
+  // The nodes whose topology files state another machine than the map does.
+  std::map<NodeId, std::string> stated_machines;
   // The suspension that the next revision records.
   std::optional<wire::MirroringSuspension> suspension;
   // The site on trial is behind with the writes that it has, so it gets no further volumes.
   bool is_trial_paused = false;
-  // More than half of the site's nodes are dead, cut off or without a working disk, or it is suspended.
+  // More than half of the site's machines are dead, cut off or without a working disk, or it is suspended.
   std::array<bool, 2> is_site_lost{};
   // The site owns only what the other one cannot.
   std::array<bool, 2> is_site_impaired{};

@@ -112,11 +112,11 @@ bool DiskMonitor::is_stalled_alone(const DiskSample& sample, const std::vector<D
     if (&peer == &sample) continue;
     if (get_stall(peer) > std::min(stall, kProbePeriod) / 3) {
       ++stalled_count;
-      has_stalled_sibling |= peer.node == sample.node;
+      has_stalled_sibling |= peer.machine == sample.machine;
     } else if (stall >= kProbePeriod ||
                disks_.at(peer.report->id()).progress_time > stall_start + stall / 4) {
       ++working_count;
-      has_working_sibling |= peer.node == sample.node;
+      has_working_sibling |= peer.machine == sample.machine;
       is_site_working |= peer.site == sample.site;
     }
   }

@@ -20,6 +20,8 @@ struct DiskSample {
   NodeId node = 0;
   // The longest recent pause of the node's process.
   Duration max_pause{};
+  // Its MachineId.
+  NodeId machine = node;
 };
 
 // Finds disks that are hung or slow relative to their peers. When most disks of a site slow down together

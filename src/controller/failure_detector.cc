@@ -45,17 +45,18 @@ void suspect_full_disks(const ClusterMap& map, ClusterView& view) {
 
 void assess_sites(const ClusterMap& map, const Reachability& reachability, ClusterView& view) {
   for (const SiteId site : {0U, 1U}) {
-    std::map<NodeId, bool> nodes;
+    std::map<MachineId, bool> machines;
     for (const auto& [id, disk] : map.get_disks()) {
       // Hardware that was added to the map and has never started is not a failure.
       if (map.get_disk_site(id) != site || view.disks[id].incarnation == 0) continue;
-      nodes[disk.node()] |=
+      machines[map.get_machines().get_machine(disk.node())] |=
           reachability.connected.contains(disk.node()) && view.disks[id].condition != DiskCondition::kFailed;
     }
-    const size_t working_count = std::ranges::count_if(nodes, [](const auto& node) { return node.second; });
+    const size_t working_count =
+        std::ranges::count_if(machines, [](const auto& entry) { return entry.second; });
     const bool is_suspended = view.suspension && view.suspension->site() == site;
     view.is_site_lost[site] =
-        nodes.empty() || 2 * working_count < nodes.size() || (is_suspended && !view.is_on_trial(site));
+        machines.empty() || 2 * working_count < machines.size() || (is_suspended && !view.is_on_trial(site));
     view.is_site_impaired[site] = is_suspended || is_site_impaired(map, site, [&](DiskId disk) {
                                     return view.disks[disk].condition == DiskCondition::kUp;
                                   });
@@ -204,6 +205,7 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
   for (const auto& [id, node] : map.get_nodes()) {
     const NodeRecord* record = reports.find_current_record(id, now);
     if (record == nullptr) continue;
+    if (record->report.has_machine()) view.stated_machines[id] = record->report.machine();
     for (const wire::DiskReport& report : record->report.disks()) {
       const wire::DiskInfo* disk = map.find_disk(report.id());
       if (disk == nullptr || disk->node() != id || is_fenced(*disk, report.uuid())) continue;
@@ -222,7 +224,8 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
         if (copy.disk() == report.id()) view.disks[report.id()].out_of_space_volume = copy.volume();
       }
       if (!report.is_failed() && report.incarnation() != 0)
-        samples.push_back({&report, node.site(), record->receive_time, id, record->get_max_pause()});
+        samples.push_back({&report, node.site(), record->receive_time, id, record->get_max_pause(),
+                           map.get_machines().get_machine(id)});
     }
   }
   const Duration eviction_delay = overload_.update_eviction_delay(map, reports, now);

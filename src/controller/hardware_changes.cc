@@ -10,6 +10,7 @@
 #include "common/text.h"
 #include "common/topology.h"
 #include "controller/admin_checks.h"
+#include "controller/disk_handover.h"
 #include "controller/member_evidence.h"
 #include "controller/site_suspension.h"
 
@@ -35,6 +36,13 @@ Result<> validate_addition(const ClusterMap& map, const v1::AddDisksRequest& req
     return make_error(ErrorCode::kInvalidArgument, "disks has {} elements; expected 1 to {}",
                       request.disks_size(), kMaxDisksPerNode);
   }
+  if (!request.machine().empty()) {
+    if (auto valid = validate_name("machine", request.machine()); !valid) return valid;
+    const auto disks = select_disks(map, "machine", request.machine());
+    if (disks && map.get_disk_site(*disks->begin()) != site)
+      return make_error(ErrorCode::kInvalidArgument, "machine {} is in the other site", request.machine());
+  }
+  if (!request.source_node().empty()) return {};
   std::set<std::string_view> names;
   for (const v1::AddDisksRequest::Disk& disk : request.disks()) {
     if (auto valid = validate_name("disks.disk_group", disk.disk_group()); !valid) return valid;
@@ -63,6 +71,7 @@ Result<wire::NodeInfo> plan_node_row(const ClusterMap& map, const v1::AddDisksRe
   row.set_site(site);
   row.set_peer_address(request.peer_address());
   row.set_client_url("https://" + request.client_address());
+  row.set_machine(request.machine());
   std::vector<wire::NodeInfo> others(map.get_settings().controllers().begin(),
                                      map.get_settings().controllers().end());
   for (const auto& [id, node] : map.get_nodes()) others.push_back(node);
@@ -114,21 +123,21 @@ Result<> check_former_copies(const ClusterMap& map, const ClusterView& view, con
   return {};
 }
 
-// A site that serves alone needs two nodes and two disk groups to take writes.
+// A site that serves alone needs two machines and two disk groups to take writes.
 Result<> check_remaining_site(const ClusterMap& map, const std::set<DiskId>& removed) {
   const SiteId site = map.get_disk_site(*removed.begin());
-  std::set<NodeId> nodes;
+  std::set<MachineId> machines;
   std::set<std::string_view> groups;
   for (const auto& [id, disk] : map.get_disks()) {
     if (map.get_disk_site(id) != site || removed.contains(id) || disk.incarnation() == 0) continue;
-    nodes.insert(disk.node());
+    machines.insert(map.get_machines().get_machine(disk.node()));
     groups.insert(disk.group());
   }
-  if (nodes.size() >= 2 && groups.size() >= 2) return {};
+  if (machines.size() >= 2 && groups.size() >= 2) return {};
   return make_error(
       ErrorCode::kFailedPrecondition,
-      "refused: site {} would have {} nodes and {} disk groups; it needs 2 of each to take writes alone",
-      get_site_name(map, site), nodes.size(), groups.size());
+      "refused: site {} would have {} machines and {} disk groups; it needs 2 of each to take writes alone",
+      get_site_name(map, site), machines.size(), groups.size());
 }
 
 }  // namespace
@@ -139,6 +148,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
     return validate_addition(map, request, site).and_then([&] { return plan_node_row(map, request, site); });
   });
   if (!node) return tl::unexpected(node.error());
+  if (!request.source_node().empty()) return plan_disk_handover(map, request, *node);
   const bool is_new_node = map.find_node(node->id()) == nullptr;
   const wire::DiskInfo* existing = find_named_row(map.get_disks(), request.disks(0).name());
   DiskId id =
@@ -177,8 +187,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
 
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
                                 const v1::RemoveDisksRequest& request) {
-  const std::string_view kind = request.has_node() ? "node" : "disk";
-  const std::string& name = request.has_node() ? request.node() : request.disk();
+  const auto [kind, name] = get_hardware_target(request);
   const Result<std::set<DiskId>> disks = select_disks(map, kind, name);
   if (!disks) return tl::unexpected(disks.error());
   const Result<> checked =
@@ -189,14 +198,18 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   if (!checked) return tl::unexpected(checked.error());
 
   const wire::NodeInfo& node = map.get_node(map.get_disk(*disks->begin()).node());
-  if (!request.has_node() && select_disks(map, "node", node.name())->size() == 1) {
+  if (request.has_disk() && select_disks(map, "node", node.name())->size() == 1) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "refused: {} is the last disk of node {}; remove the node", name, node.name());
   }
-  AdminChange change{.event_code = request.has_node() ? "NODE_REMOVED" : "DISK_REMOVED",
+  AdminChange change{.event_code = request.has_disk() ? "DISK_REMOVED" : "NODE_REMOVED",
                      .description = fmt::format("Remove {} {}", kind, name)};
-  if (request.has_node()) (*change.update.add_nodes() = node).set_is_removed(true);
-  for (const DiskId disk : *disks) (*change.update.add_disks() = map.get_disk(disk)).set_is_removed(true);
+  std::set<NodeId> nodes;
+  for (const DiskId disk : *disks) {
+    (*change.update.add_disks() = map.get_disk(disk)).set_is_removed(true);
+    if (!request.has_disk()) nodes.insert(map.get_disk(disk).node());
+  }
+  for (const NodeId id : nodes) (*change.update.add_nodes() = map.get_node(id)).set_is_removed(true);
   return change;
 }
 
@@ -224,8 +237,12 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
 
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
                                 const v1::SetSuspendedRequest& request) {
+  if (!request.machine().empty() && !(request.node().empty() && request.site().empty()))
+    return make_error(ErrorCode::kInvalidArgument, "machine excludes node and site");
   if (!request.site().empty()) return plan_site_suspension(map, view, request);
-  const Result<std::set<DiskId>> disks = select_disks(map, "node", request.node());
+  const std::string_view kind = request.machine().empty() ? "node" : "machine";
+  const std::string& name = request.machine().empty() ? request.node() : request.machine();
+  const Result<std::set<DiskId>> disks = select_disks(map, kind, name);
   if (!disks) return tl::unexpected(disks.error());
   const Result<> checked =
       check_volumes(map, "would lack an in-sync copy at one site", [&](const wire::VolumeInfo& volume) {
@@ -236,9 +253,9 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
         return sites.size() < 2;
       });
   if (!checked) return tl::unexpected(checked.error());
-  AdminChange change{.event_code = request.is_suspended() ? "NODE_SUSPENDED" : "NODE_RESUMED",
-                     .description = fmt::format("{} node {}", request.is_suspended() ? "Suspend" : "Resume",
-                                                request.node())};
+  AdminChange change{
+      .event_code = request.is_suspended() ? "NODE_SUSPENDED" : "NODE_RESUMED",
+      .description = fmt::format("{} {} {}", request.is_suspended() ? "Suspend" : "Resume", kind, name)};
   for (const DiskId disk : *disks)
     (*change.update.add_disks() = map.get_disk(disk)).set_is_suspended(request.is_suspended());
   return change;

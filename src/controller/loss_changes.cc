@@ -331,9 +331,11 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   for (const std::string& name : request.names()) {
     auto selected = select_disks(map, "disk", name);
     if (!selected) selected = select_disks(map, "node", name);
+    if (!selected) selected = select_disks(map, "machine", name);
     if (!selected) selected = select_disks(map, "site", name);
     if (!selected)
-      return make_error(ErrorCode::kNotFound, "there is no disk, node or site named {}", quote_text(name));
+      return make_error(ErrorCode::kNotFound, "there is no disk, node, machine or site named {}",
+                        quote_text(name));
     disks.merge(*selected);
   }
   if (disks.empty()) return make_error(ErrorCode::kInvalidArgument, "names is empty");

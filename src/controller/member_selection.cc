@@ -133,16 +133,11 @@ class MemberSelector {
     return is_candidate(disk, others) && !contains_disk(copies_, disk) && can_complete({.disk = disk});
   }
 
-  // The best disk that would improve the balance by taking the copy on `source`, or 0.
   [[nodiscard]] DiskId choose_lighter_disk(DiskId source, const DiskList& others) {
-    const std::pair key(context_.placement.get_keyspace_index(volume_.id()), source);
-    if (context_.balanced_disks.contains(key)) return 0;
-    std::vector<DiskId> disks = context_.placement.list_lighter_disks(volume_.id(), source);
-    std::erase_if(disks, [&](DiskId disk) { return !is_candidate(disk, {}) || is_slow(disk); });
-    if (disks.empty()) context_.balanced_disks.insert(key);
-    const auto target = std::ranges::find_if(
-        disks, [&](DiskId disk) { return can_take_new_copy(disk, others) && has_room(disk, kRoomFraction); });
-    return target == disks.end() ? 0 : *target;
+    if (!context_.balancer) return 0;
+    return context_.balancer->move_copy(volume_, source, others, [&](DiskId disk) {
+      return can_take_new_copy(disk, others) && has_room(disk, kRoomFraction);
+    });
   }
 
   // A disk that has room, but that a volume without room cannot use because of its other copy, or 0. Moving
@@ -153,7 +148,8 @@ class MemberSelector {
     const auto& [blocked, held_disks] = context_.volumes_without_room[site];
     const Placement& placement = context_.placement;
     // Only a volume of the same keyspace is likely to free enough.
-    if (blocked == 0 || placement.get_keyspace_index(blocked) != placement.get_keyspace_index(volume_.id()) ||
+    if (blocked == 0 ||
+        context_.map.find_volume_keyspace(blocked) != context_.map.find_volume_keyspace(volume_.id()) ||
         !placement.is_independent(source, held_disks) || !context_.space.has_spare_room(site, blocked))
       return 0;
     return placement.choose_disk(site, volume_.id(), [&](DiskId disk) {
@@ -173,7 +169,7 @@ class MemberSelector {
     if (must_leave || get_view(source).is_filling) {
       const DiskId disk = choose_new_disk(get_slot(source).site, others);
       if (disk != 0 && has_room(disk, must_leave ? kFillingFraction : kRoomFraction)) return disk;
-    } else if (const DiskId disk = context_.may_rebalance ? choose_lighter_disk(source, others) : 0) {
+    } else if (const DiskId disk = choose_lighter_disk(source, others)) {
       return disk;
     }
     return must_leave ? 0 : choose_disk_to_make_room(source, others);
@@ -406,7 +402,7 @@ class MemberSelector {
       const int data_cost = copy == copies_.end() ? (get_view(disk).is_filling || is_draining(disk) ? 3 : 2)
                                                   : (copy->is_member ? 0 : 1);
       return (get_view(disk).is_full ? 16 : 0) + (is_suspect ? 8 : 0) +
-             (get_slot(disk).node == first.node ? 4 : 0) + data_cost;
+             (get_slot(disk).machine == first.machine ? 4 : 0) + data_cost;
     };
     // A copy within the site spares the link. A log in the other site keeps the writes in two sites.
     const SiteId other_site = 1 - first.site;
@@ -445,7 +441,8 @@ class MemberSelector {
       const bool is_expected = copy.has_data() && (get_view(copy.disk).is_expected_back || is_waiting);
       if (is_expected && !contains_disk(members_, copy.disk)) ++covered_counts[get_slot(copy.disk).site];
     }
-    // Without an absent copy, a replacement displaces a member that shares a disk group or node with another.
+    // Without an absent copy, a replacement displaces a member that shares a disk group or machine with
+    // another.
     const std::array<size_t, 2> expected_counts = covered_counts;
     const auto is_replacement = [](const Copy& copy) {
       return copy.is_member ? copy.is_log_only : !copy.has_data();

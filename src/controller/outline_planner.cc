@@ -7,6 +7,7 @@
 #include "cluster/health_findings.h"
 #include "cluster/map_outline.h"
 #include "controller/admin_checks.h"
+#include "controller/disk_handover.h"
 #include "controller/revision_planner.h"
 #include "controller/settings_planner.h"
 #include "controller/token_changes.h"
@@ -231,6 +232,7 @@ std::optional<wire::MapUpdate> plan_outline_merge(const ClusterMap& map, const w
     merge_disk_data(*disk, recovery_revision, map.get_revision() + 1, row);
   }
   defer_site_fences(map, outline, update);
+  merge_disk_handovers(map, outline, update);
   merge_volume_states(map, outline, reset_disks, update);
   std::string message = fmt::format("Recovered from the lost map revision {}: {} nodes, {} disks",
                                     outline.revision(), update.nodes_size(), update.disks_size());

@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kMemoryPeriod = 15s;
 constexpr size_t kMinPairCount = 2;
-constexpr size_t kNodesPerPair = 16;
+constexpr size_t kMachinesPerPair = 16;
 
 }  // namespace
 
@@ -32,12 +32,16 @@ Duration OverloadDetector::update_eviction_delay(const ClusterMap& map, const Re
   }
   std::erase_if(false_suspicions_, [&](const auto& entry) { return now - entry.second > kMemoryPeriod; });
 
-  std::set<NodeId> paired;
+  const MachineTable& machines = map.get_machines();
+  std::set<MachineId> paired;
   for (const auto& [nodes, time] : false_suspicions_) {
-    if (!paired.contains(nodes.first) && !paired.contains(nodes.second))
-      paired.insert({nodes.first, nodes.second});
+    const MachineId first = machines.get_machine(nodes.first);
+    const MachineId second = machines.get_machine(nodes.second);
+    if (first != second && !paired.contains(first) && !paired.contains(second))
+      paired.insert({first, second});
   }
-  if (paired.size() / 2 < std::max(kMinPairCount, map.get_nodes().size() / kNodesPerPair)) return 0ns;
+  const size_t machine_count = machines.count_machines(0) + machines.count_machines(1);
+  if (paired.size() / 2 < std::max(kMinPairCount, machine_count / kMachinesPerPair)) return 0ns;
   TWINSTORE_PROBE("controller.delay_evictions");
   return kPersistentCutAge;
 }

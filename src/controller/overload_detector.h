@@ -8,8 +8,8 @@
 namespace twinstore {
 
 // Recognizes a cluster whose nodes miss heartbeats from overload, where evictions would only add load
-// (C13). The sign is several disjoint pairs of live nodes in one site that lose contact. A dead node, an
-// isolated node, a dead site and a link cut produce no such pairs.
+// (C13). The sign is several disjoint pairs of live machines in one site that lose contact. A dead or
+// isolated machine, a dead site and a link cut produce no such pairs.
 class OverloadDetector {
  public:
   explicit OverloadDetector(const Timing& timing) : timing_(timing) {}

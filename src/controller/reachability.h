@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "cluster/machine_table.h"
 #include "common/ids.h"
 
 namespace twinstore {
@@ -34,6 +35,8 @@ struct ReachabilityGraph {
     bool is_in_service = false;
     // No other node has an in-sync copy of one of its volumes.
     bool has_last_copy = false;
+    // See MachineTable. Every comparison of two sets of nodes is by weight.
+    size_t weight = kMachineWeight;
   };
   using Holders = absl::InlinedVector<NodeId, 6>;
 
@@ -56,7 +59,7 @@ struct Reachability {
   std::set<NodeId> cut_off;
 };
 
-// Resolves the reported cuts by excluding few nodes. A node that only the controller cannot reach stays.
+// Resolves the reported cuts by excluding few machines. A node that only the controller cannot reach stays.
 // A node returns to service only when it reaches every node in service.
 Reachability resolve_cuts(const ReachabilityGraph& graph);
 

@@ -11,10 +11,10 @@ namespace {
 
 // A node that has paused recently may be silent for this much longer. Its failure still costs under 1 s.
 constexpr Duration kMaxPauseAllowance = 200ms;
-// Fewer nodes can pause together by chance.
-constexpr size_t kMinFailedSiteNodeCount = 3;
+// Fewer machines can pause together by chance.
+constexpr size_t kMinFailedSiteMachineCount = 3;
 
-using SiteCounts = std::array<size_t, 2>;
+using SiteWeights = std::array<size_t, 2>;
 
 void add_copy_holders(const ClusterMap& map, ReachabilityGraph& graph) {
   for (const auto& [id, volume] : map.get_all_volumes()) {
@@ -41,10 +41,10 @@ bool is_silent_and_accused(const ReportTable& reports, NodeId node, Time receive
                                              });
 }
 
-SiteCounts count_nodes(const ReachabilityGraph& graph, const auto& is_selected) {
-  SiteCounts counts{};
-  for (const auto& [id, node] : graph.nodes) counts[node.site] += is_selected(id, node) ? 1 : 0;
-  return counts;
+SiteWeights weigh_nodes(const ReachabilityGraph& graph, const auto& is_selected) {
+  SiteWeights weights{};
+  for (const auto& [id, node] : graph.nodes) weights[node.site] += is_selected(id, node) ? node.weight : 0;
+  return weights;
 }
 
 class CutCollector {
@@ -55,7 +55,7 @@ class CutCollector {
         reports_(reports),
         timing_(timing),
         eviction_delay_(eviction_delay),
-        reporting_counts_(count_nodes(graph, [](NodeId, const auto& node) { return node.is_reporting; })) {}
+        reporting_weights_(weigh_nodes(graph, [](NodeId, const auto& node) { return node.is_reporting; })) {}
 
   void add_cuts(NodeId reporter) {
     const NodeRecord& record = reports_.get_records().at(reporter);
@@ -71,17 +71,17 @@ class CutCollector {
         block_return(target);
     }
     if (record.unreachable_since.empty()) return;
-    const SiteCounts reached_counts = count_nodes(graph_, [&](NodeId id, const auto& node) {
+    const SiteWeights reached_weights = weigh_nodes(graph_, [&](NodeId id, const auto& node) {
       return id != reporter && node.is_reporting && !record.unreachable_since.contains(id);
     });
     for (const auto& [target, since] : record.unreachable_since) {
       if (!is_peer(reporter, target)) continue;
       const SiteId site = graph_.nodes.at(target).site;
       // Overload does not silence every node of one site while the other site reports.
-      const bool is_delayed = are_in_service(reporter, target) && reporting_counts_[site] > 0;
+      const bool is_delayed = are_in_service(reporter, target) && reporting_weights_[site] > 0;
       const Duration age = record.receive_time - since - (is_delayed ? eviction_delay_ : 0ns);
       if (age < 0ns) continue;
-      const bool is_site_unreachable = 2 * reached_counts[site] < reporting_counts_[site];
+      const bool is_site_unreachable = 2 * reached_weights[site] < reporting_weights_[site];
       const bool is_confirmed = age >= get_confirmation_age(reporter, target, is_site_unreachable);
       const CutAge recent_age = is_confirmed ? CutAge::kConfirmed : CutAge::kNew;
       graph_.cuts.push_back({reporter, target, age >= kPersistentCutAge ? CutAge::kPersistent : recent_age});
@@ -90,9 +90,10 @@ class CutCollector {
 
   // Whether most nodes of `site` are silent while most of the other site's report.
   [[nodiscard]] bool is_site_silent(SiteId site) const {
-    const SiteCounts counts =
-        count_nodes(graph_, [](NodeId, const auto& node) { return node.is_in_service || node.is_reporting; });
-    return 2 * reporting_counts_[site] < counts[site] && 2 * reporting_counts_[1 - site] > counts[1 - site];
+    const SiteWeights weights =
+        weigh_nodes(graph_, [](NodeId, const auto& node) { return node.is_in_service || node.is_reporting; });
+    return 2 * reporting_weights_[site] < weights[site] &&
+           2 * reporting_weights_[1 - site] > weights[1 - site];
   }
 
  private:
@@ -114,14 +115,15 @@ class CutCollector {
   // evicted again. Timeouts on fewer paths are partial cuts, or evict the node at their other end.
   bool would_flap(NodeId node, SiteId site) {
     if (graph_.nodes.at(node).is_in_service) return false;
-    const auto [impaired_counts, is_new] = impaired_path_counts_.try_emplace(node);
+    const auto [impaired_weights, is_new] = impaired_path_weights_.try_emplace(node);
     if (is_new) {
-      impaired_counts->second = count_nodes(graph_, [&](NodeId id, const auto& peer) {
+      impaired_weights->second = weigh_nodes(graph_, [&](NodeId id, const auto& peer) {
         return peer.is_reporting && (reports_impaired_path(node, id) || reports_impaired_path(id, node));
       });
     }
     const bool is_counted = graph_.nodes.at(node).is_reporting && graph_.nodes.at(node).site == site;
-    return 2 * impaired_counts->second[site] > reporting_counts_[site] - (is_counted ? 1 : 0);
+    return 2 * impaired_weights->second[site] >
+           reporting_weights_[site] - (is_counted ? graph_.nodes.at(node).weight : 0);
   }
 
   // A link cut and an isolated node break most connections to a site, and both ends report each of them.
@@ -134,7 +136,7 @@ class CutCollector {
     if (is_partial) return kPartialCutAge;
     const auto record = reports_.get_records().find(target);
     const bool may_be_paused =
-        record != reports_.get_records().end() && reporting_counts_[graph_.nodes.at(target).site] > 0;
+        record != reports_.get_records().end() && reporting_weights_[graph_.nodes.at(target).site] > 0;
     return timing_.heartbeat_interval * 3 / 2 +
            (may_be_paused ? std::min(2 * record->second.get_max_pause(), kMaxPauseAllowance) : 0ns);
   }
@@ -143,9 +145,9 @@ class CutCollector {
   const ReportTable& reports_;
   const Timing& timing_;
   Duration eviction_delay_;
-  SiteCounts reporting_counts_;
+  SiteWeights reporting_weights_;
   // The cache of would_flap().
-  std::map<NodeId, SiteCounts> impaired_path_counts_;
+  std::map<NodeId, SiteWeights> impaired_path_weights_;
 };
 
 }  // namespace
@@ -190,6 +192,7 @@ ReachabilityGraph build_reachability_graph(const ClusterMap& map, const ReportTa
   for (const auto& [id, node] : map.get_nodes()) {
     const NodeRecord* record = reports.find_current_record(id, now);
     graph.nodes[id].site = node.site();
+    graph.nodes[id].weight = map.get_machines().get_weight(id);
     // A node without a map has no peers to report on.
     graph.nodes[id].is_reporting =
         record != nullptr && record->report.map_revision() > 0 &&
@@ -218,15 +221,13 @@ ReachabilityGraph build_reachability_graph(const ClusterMap& map, const ReportTa
 }
 
 std::optional<SiteSilence> find_site_silence(const ClusterMap& map, const ReportTable& reports) {
-  SiteCounts node_counts{};
   std::array receive_times{Time::min(), Time::min()};
   for (const auto& [id, node] : map.get_nodes()) {
-    ++node_counts[node.site()];
     if (const auto record = reports.get_records().find(id); record != reports.get_records().end())
       receive_times[node.site()] = std::max(receive_times[node.site()], record->second.receive_time);
   }
   const SiteId site = receive_times[1] < receive_times[0] ? 1 : 0;
-  if (node_counts[site] < kMinFailedSiteNodeCount) return std::nullopt;
+  if (map.get_machines().count_machines(site) < kMinFailedSiteMachineCount) return std::nullopt;
   return SiteSilence{site, receive_times[site]};
 }
 
@@ -239,7 +240,11 @@ void add_site_failure(ReachabilityGraph& graph, const ReportTable& reports, Site
            !(is_presumed ||
              std::ranges::includes(reports.get_records().at(id).report.silent_nodes(), site_nodes[site]));
   });
-  if (2 * reporters.size() <= site_nodes[1 - site].size()) return;
+  const SiteWeights reporter_weights =
+      weigh_nodes(graph, [&](NodeId id, const auto&) { return std::ranges::binary_search(reporters, id); });
+  if (2 * reporter_weights[1 - site] <=
+      weigh_nodes(graph, [](NodeId, const auto&) { return true; })[1 - site])
+    return;
   TWINSTORE_PROBE("controller.detect_site_failure");
   std::erase_if(graph.cuts, [&](const Cut& cut) { return graph.nodes.at(cut.reporter).site == site; });
   for (const NodeId target : site_nodes[site]) {

@@ -21,7 +21,7 @@ struct SiteSilence {
   Time start_time{};
 };
 
-// Empty if that site has so few nodes that they may pause together by chance.
+// Empty if that site has so few machines that they may pause together by chance.
 std::optional<SiteSilence> find_site_silence(const ClusterMap& map, const ReportTable& reports);
 
 // Confirms the cuts to a silent `site`, if `is_presumed` or if most nodes of the other site hear none of its

@@ -105,13 +105,20 @@ void plan_disk(const ClusterMap& map, const wire::DiskInfo& disk, const DiskView
   }
 }
 
-void plan_slow_nodes(const ClusterMap& map, const ClusterView& view, wire::MapUpdate& update,
-                     EventBatch& events) {
+void plan_nodes(const ClusterMap& map, const ClusterView& view, wire::MapUpdate& update, EventBatch& events) {
   for (const auto& [id, node] : map.get_nodes()) {
     const bool is_slow = view.slow_nodes.contains(id);
     const bool is_slow_on_commit_path = view.slow_nodes_on_commit_path.contains(id);
-    if (is_slow == node.is_slow() && is_slow_on_commit_path == node.is_slow_on_commit_path()) continue;
+    const bool has_same_speed =
+        is_slow == node.is_slow() && is_slow_on_commit_path == node.is_slow_on_commit_path();
+    const auto stated = view.stated_machines.find(id);
+    const std::string& machine = stated == view.stated_machines.end() ? node.machine() : stated->second;
+    if (has_same_speed && machine == node.machine()) continue;
     wire::NodeInfo& row = *update.add_nodes() = node;
+    row.set_machine(machine);
+    if (machine != node.machine())
+      events.add_name("MACHINES_CHANGED", "Nodes whose topology files state another machine", node.name());
+    if (has_same_speed) continue;
     row.set_is_slow(is_slow);
     row.set_is_slow_on_commit_path(is_slow_on_commit_path);
     if (is_slow) {
@@ -250,18 +257,14 @@ wire::MapUpdate plan_revision(const ClusterMap& map, const ClusterView& view, co
   EventBatch events;
   for (const auto& [id, disk] : map.get_disks())
     plan_disk(map, disk, view.disks[id], options.should_checkpoint, update, events);
-  plan_slow_nodes(map, view, update, events);
+  plan_nodes(map, view, update, events);
   plan_suspension(map, view, update);
   plan_winner(map, view, update);
 
   const size_t budget =
       options.may_move ? std::max(kMinMoveBatchCount, map.get_volumes().size() / kMoveBatchDivisor) : 0;
-  PlanContext context{map, view, Placement(map), options.wall_micros, budget, budget};
-  context.may_rebalance = options.may_rebalance;
-  for (const auto& [id, disk] : map.get_disks()) {
-    if (view.disks[id].is_stable && !view.disks[id].is_commit_log_disk && !disk.is_draining())
-      context.placement.count_record_disk(id);
-  }
+  PlanContext context{map, view, make_placement(map, view), options.wall_micros, budget, budget};
+  if (options.may_rebalance) context.balancer.emplace(map, view, context.placement);
   if (options.may_move) {
     context.node_join_budget = kNodeJoinBatchCount;
     context.trial_join_budget = view.is_trial_paused ? 0 : 1 + map.get_volumes().size() / kTrialStepCount;

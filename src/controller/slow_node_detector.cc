@@ -9,37 +9,42 @@ namespace twinstore {
 namespace {
 
 // journal/decisions/slow-nodes.md explains these values.
-// One node in this many may be slow, and one in a smaller site.
-constexpr size_t kNodesPerSlowNode = 8;
+// One machine in this many may be slow, and one in a smaller site.
+constexpr size_t kMachinesPerSlowMachine = 8;
 // Above this, the other nodes have no room for a slow node's work, and would become slow in turn.
 constexpr uint32_t kMaxPeerBusyPercent = 60;
 
-// The value at `rank` in descending order.
-template <typename Getter>
-uint32_t select_descending(std::vector<const wire::NodeReport*> reports, size_t rank, Getter get_value) {
-  std::ranges::nth_element(reports, reports.begin() + static_cast<ptrdiff_t>(rank), std::greater(),
-                           get_value);
-  return std::invoke(get_value, reports[rank]);
-}
-
 }  // namespace
 
-void SlowNodeDetector::assess_site(const std::vector<const wire::NodeReport*>& reports, Time now) {
-  // Two nodes share their only round trip within the site, so those across the link tell them apart.
-  const auto get_round_trip_us =
-      reports.size() > 2 ? &wire::NodeReport::site_round_trip_us : &wire::NodeReport::link_round_trip_us;
-  const size_t max_slow_count = std::max<size_t>(1, reports.size() / kNodesPerSlowNode);
-  const size_t median_rank = reports.size() / 2;
-  const Duration peer_round_trip = select_descending(reports, max_slow_count, get_round_trip_us) * 1us;
+void SlowNodeDetector::assess_site(const MachineTable& machines,
+                                   const std::vector<const wire::NodeReport*>& reports, Time now) {
+  size_t site_weight = 0;
+  size_t bypassed_weight = 0;
+  for (const wire::NodeReport* report : reports) {
+    site_weight += machines.get_weight(report->node());
+    bypassed_weight += nodes_.at(report->node()).is_bypassed ? machines.get_weight(report->node()) : 0;
+  }
+  if (site_weight <= kMachineWeight) return;
+  // The highest value that remains without the highest nodes of up to `skipped_weight`.
+  auto select_descending = [&, sorted = reports](size_t skipped_weight, auto get_value) mutable {
+    std::ranges::sort(sorted, std::greater(), get_value);
+    size_t weight = 0;
+    return std::invoke(get_value, *std::ranges::find_if(sorted, [&](const wire::NodeReport* report) {
+                         return (weight += machines.get_weight(report->node())) > skipped_weight;
+                       }));
+  };
+  // Two machines share their only round trip within the site, so those across the link tell them apart.
+  const auto get_round_trip_us = site_weight > 2 * kMachineWeight ? &wire::NodeReport::site_round_trip_us
+                                                                  : &wire::NodeReport::link_round_trip_us;
+  const size_t max_slow_weight = std::max(kMachineWeight, site_weight / kMachinesPerSlowMachine);
+  const Duration peer_round_trip = select_descending(max_slow_weight, get_round_trip_us) * 1us;
   // Every commit crosses the link, and so may the requests to the next owner.
   const Duration link_round_trip =
-      select_descending(reports, median_rank, &wire::NodeReport::link_round_trip_us) * 1us;
+      select_descending(site_weight / 2, &wire::NodeReport::link_round_trip_us) * 1us;
   const Duration limit =
       kNodeLimit.get_limit(peer_round_trip, peer_round_trip + std::max(link_round_trip, kNodeLimit.floor));
   const bool are_peers_idle =
-      select_descending(reports, median_rank, &wire::NodeReport::loop_busy_percent) <= kMaxPeerBusyPercent;
-  size_t bypassed_count = std::ranges::count_if(
-      reports, [&](const wire::NodeReport* report) { return nodes_.at(report->node()).is_bypassed; });
+      select_descending(site_weight / 2, &wire::NodeReport::loop_busy_percent) <= kMaxPeerBusyPercent;
   for (const wire::NodeReport* report : reports) {
     NodeHistory& node = nodes_.at(report->node());
     const Duration round_trip = std::invoke(get_round_trip_us, report) * 1us;
@@ -51,13 +56,15 @@ void SlowNodeDetector::assess_site(const std::vector<const wire::NodeReport*>& r
       node.is_slow = !node.is_slow;
       if (std::exchange(node.is_bypassed, false)) node.backoff.record_return(now);
     }
-    const bool may_bypass = !node.is_bypassed && are_peers_idle && bypassed_count < max_slow_count;
+    const size_t weight = machines.get_weight(report->node());
+    const bool may_bypass =
+        !node.is_bypassed && are_peers_idle && bypassed_weight + weight <= max_slow_weight;
     if (node.bypass_timer.add_sample(may_bypass && round_trip > limit, now, kSlowNodePeriod)) {
       TWINSTORE_PROBE("controller.detect_slow_node");
       TWINSTORE_CHECK(node.is_slow);
       node.is_bypassed = true;
       node.backoff.record_eviction(now);
-      ++bypassed_count;
+      bypassed_weight += weight;
     }
   }
 }
@@ -77,9 +84,8 @@ void SlowNodeDetector::update_slow_nodes(const ClusterMap& map, const ReportTabl
       node.change_timer = node.bypass_timer = {};
     }
   }
-  for (const std::vector<const wire::NodeReport*>& site : site_reports) {
-    if (site.size() > 1) assess_site(site, now);
-  }
+  for (const std::vector<const wire::NodeReport*>& site : site_reports)
+    assess_site(map.get_machines(), site, now);
   for (const auto& [id, info] : map.get_nodes()) {
     if (const NodeHistory& node = nodes_.at(id); node.is_slow)
       (node.is_bypassed ? view.slow_nodes : view.slow_nodes_on_commit_path).insert(id);

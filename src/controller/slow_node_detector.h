@@ -29,7 +29,8 @@ class SlowNodeDetector {
     Backoff backoff{kFirstSlowNodeBackoff};
   };
 
-  void assess_site(const std::vector<const wire::NodeReport*>& reports, Time now);
+  void assess_site(const MachineTable& machines, const std::vector<const wire::NodeReport*>& reports,
+                   Time now);
 
   std::map<NodeId, NodeHistory> nodes_;
 };

@@ -200,15 +200,10 @@ bool is_same_config(const wire::VolumeConfig& config, const CopyList& members, D
          });
 }
 
-size_t count_min_site_copies(const PlanContext& context, const wire::VolumeInfo& volume) {
-  std::array<size_t, 2> counts{};
-  for (const DiskId disk : list_working_in_sync_disks(context.view, volume))
-    ++counts[context.placement.get_slot(disk).site];
-  return std::min(counts[0], counts[1]);
-}
-
 bool has_target_copies(const PlanContext& context, const wire::VolumeInfo& volume) {
-  return count_min_site_copies(context, volume) >= context.map.get_settings().copies_per_site();
+  const DiskList disks = list_working_in_sync_disks(context.view, volume);
+  return std::ranges::min(context.placement.count_site_machines(disks)) >=
+         context.map.get_settings().copies_per_site();
 }
 
 bool has_both_sites(const ClusterMap& map, const wire::VolumeConfig& config, bool needs_in_sync) {
@@ -372,6 +367,15 @@ void reconfigure(PlanContext& context, RowEditor& row, const wire::VolumeReport*
 }
 
 }  // namespace
+
+Placement make_placement(const ClusterMap& map, const ClusterView& view) {
+  std::vector<uint64_t> capacities;
+  capacities.reserve(view.disks.size());
+  for (const DiskView& disk : view.disks)
+    capacities.push_back(disk.report == nullptr || disk.is_commit_log_disk ? 0
+                                                                           : disk.report->capacity_bytes());
+  return Placement(map, capacities);
+}
 
 std::array<VolumeWithoutRoom, 2> find_volumes_without_room(const ClusterMap& map) {
   std::array<VolumeWithoutRoom, 2> found;

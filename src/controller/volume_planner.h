@@ -1,13 +1,12 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <map>
 #include <optional>
 
 #include "cluster/cluster_map.h"
 #include "cluster/placement.h"
 #include "controller/cluster_view.h"
+#include "controller/copy_balancer.h"
 #include "controller/repair_loads.h"
 #include "controller/space_ledger.h"
 
@@ -23,6 +22,9 @@ struct VolumeWithoutRoom {
 // The first in each site; its `volume` is 0 if there is none.
 std::array<VolumeWithoutRoom, 2> find_volumes_without_room(const ClusterMap& map);
 
+// With the capacities that `view` has.
+Placement make_placement(const ClusterMap& map, const ClusterView& view);
+
 // The inputs of one revision, shared by all volumes.
 struct PlanContext {
   const ClusterMap& map;
@@ -36,11 +38,8 @@ struct PlanContext {
   // How many copies each node may gain in this revision without a failure that forces it, and has gained.
   size_t node_join_budget = 0;
   std::map<NodeId, size_t> join_counts{};
-  // Whether copies may move only for balance.
-  bool may_rebalance = false;
-  // The keyspace indexes and disks for which no lighter disk was found. It spares a balanced cluster the
-  // search for every copy.
-  absl::flat_hash_set<std::pair<size_t, DiskId>> balanced_disks{};
+  // Present if copies may move only for balance.
+  std::optional<CopyBalancer> balancer{};
   // Volumes that stay with the winner site although they could fail back; ascending.
   std::vector<VolumeId> deferred_failbacks{};
   // How many more volumes may gain members in the site on trial.

@@ -187,8 +187,10 @@ std::string format_addition(const Addition& addition, NodeId node, DiskId first_
     append_field("client_address", addition.client_address);
   }
   if (!addition.disk_group.empty()) append_field("disk_group", addition.disk_group);
-  append_field("first_disk_id", first_disk);
-  append_field("disks", addition.directories);
+  if (!addition.machine.empty()) append_field("machine", addition.machine);
+  addition.source_node.empty() ? append_field("first_disk_id", first_disk)
+                               : append_field("source_node", addition.source_node);
+  append_field("disks", addition.disks);
   return text;
 }
 
@@ -238,7 +240,9 @@ v1::AddDisksRequest make_addition_request(const Topology& topology, const Additi
   request.set_site(topology.site_names[node.site]);
   request.set_peer_address(node.peer_address);
   request.set_client_address(node.client_address);
-  for (const DiskSpec& disk : std::span(node.disks).last(addition.directories.size())) {
+  request.set_machine(node.machine);
+  request.set_source_node(addition.source_node);
+  for (const DiskSpec& disk : std::span(node.disks).last(addition.disks.size())) {
     v1::AddDisksRequest::Disk& added = *request.add_disks();
     added.set_name(disk.name);
     added.set_disk_group(disk.group);
@@ -328,6 +332,10 @@ Result<std::vector<std::string>> revoke_certificates(const fs::path& cluster_dir
   return replace_files(cluster_directory, *ca, files).map([&] { return names; });
 }
 
+Result<Topology> read_cluster_topology(const fs::path& cluster_directory) {
+  return load_ca_directory(cluster_directory).map([](const CaDirectory& ca) { return ca.topology; });
+}
+
 Result<v1::ChangeResponse> extend_cluster_directory(const fs::path& cluster_directory,
                                                     const Addition& addition,
                                                     const AdditionRegistrar& register_addition) {
@@ -353,16 +361,25 @@ Result<v1::ChangeResponse> extend_cluster_directory(const fs::path& cluster_dire
   const std::string addition_text = format_addition(addition, response->node_id(), response->first_disk_id());
   ca->topology = *topology;
   ca->topology_text += addition_text;
-  const fs::path node_directory = cluster_directory / addition.node_name;
+  const bool is_new_node = !addition.site.empty();
   Result<> written;
-  if (addition.site.empty()) {
-    // The node's own topology may have other [storage] settings.
-    written = read_file(node_directory / kTopologyFileName).and_then([&](const std::string& text) {
-      return write_file_atomically(node_directory / kTopologyFileName,
-                                   text.ends_with(addition_text) ? text : text + addition_text);
+  if (is_new_node) written = write_added_process(cluster_directory, *ca, *config, addition.node_name);
+  // A node's own topology may have other [storage] settings.
+  const auto append_addition = [&](const std::string& name) {
+    const fs::path path = cluster_directory / name / kTopologyFileName;
+    return read_file(path).and_then([&](const std::string& text) {
+      return write_file_atomically(path, text.ends_with(addition_text) ? text : text + addition_text);
     });
-  } else {
-    written = write_added_process(cluster_directory, *ca, *config, addition.node_name);
+  };
+  if (!is_new_node || !addition.source_node.empty()) {
+    if (written) written = append_addition(is_new_node ? addition.source_node : addition.node_name);
+  } else if (!addition.machine.empty()) {
+    std::error_code error;
+    for (const NodeSpec& node : topology->nodes) {
+      if (written && node.origin == addition.machine && node.name != addition.node_name &&
+          fs::exists(cluster_directory / node.name, error))
+        written = append_addition(node.name);
+    }
   }
   return finish_addition(cluster_directory, *ca, written, *response);
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/result.h"
+#include "common/topology.h"
 #include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {
@@ -35,15 +36,22 @@ struct Addition {
   std::string client_address;
   // Empty: the group of the node's last disk.
   std::string disk_group;
-  std::vector<std::string> directories;
+  // Directories, or the names of disks of `source_node`.
+  std::vector<std::string> disks;
+  // These are optional, and only for a new node. See v1::AddDisksRequest.
+  std::string machine{};
+  std::string source_node{};
 };
+
+// The topology of ca/, which has every addition.
+Result<Topology> read_cluster_topology(const std::filesystem::path& cluster_directory);
 
 // Registers an addition in the cluster map and returns the reply; its `map_revision` is 0 in a dry run.
 using AdditionRegistrar = std::function<Result<v1::ChangeResponse>(v1::AddDisksRequest)>;
 
 // Validates `addition` against the topology, has `register_addition` assign its ids, and then records it in
-// the topologies of ca/ and of the node, whose directory is created if it is new. If it is interrupted, the
-// same call completes it.
+// the topologies of ca/, of the node, whose directory is created if it is new, and of the nodes that then
+// divide their memory with it. If it is interrupted, the same call completes it.
 Result<v1::ChangeResponse> extend_cluster_directory(const std::filesystem::path& cluster_directory,
                                                     const Addition& addition,
                                                     const AdditionRegistrar& register_addition);

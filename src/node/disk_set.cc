@@ -49,15 +49,17 @@ bool is_fenced_by_wildcard(const wire::DiskInfo& row, const OpenedDisk& opened) 
 
 }  // namespace
 
-DiskSet::DiskSet(const std::vector<DiskId>& disks, const Timing& timing, Runtime& runtime,
+DiskSet::DiskSet(NodeId node, const std::vector<DiskId>& disks, const Timing& timing, Runtime& runtime,
                  const ClusterMap& map, DiskOpener& opener)
-    : timing_(timing), runtime_(runtime), map_(map), opener_(opener) {
+    : node_(node), timing_(timing), runtime_(runtime), map_(map), opener_(opener) {
   for (const DiskId id : disks) slots_[id].reopen_time = runtime_.now();
 }
 
 void DiskSet::open_disk_if_due(DiskId id, Slot& slot) {
   const wire::DiskInfo* row = map_.find_disk(id);
-  if (slot.opened.store || slot.is_opening || runtime_.now() < slot.reopen_time || row == nullptr) return;
+  if (slot.opened.store || slot.is_opening || runtime_.now() < slot.reopen_time || row == nullptr ||
+      row->node() != node_)
+    return;
   slot.is_opening = true;
   const Incarnation incarnation = runtime_.generate_random() | 1;
   opener_.open_disk({.label = {map_.get_settings().cluster_id(), id},
@@ -95,6 +97,7 @@ void DiskSet::fail_disk(DiskId id, Slot& slot, Error error) {
 std::optional<Error> DiskSet::find_error(DiskId id, const Slot& slot) const {
   const wire::DiskInfo* row = map_.find_disk(id);
   if (row == nullptr) return Error{ErrorCode::kNotFound, "it was removed from the cluster"};
+  if (row->node() != node_) return Error{ErrorCode::kNotFound, "another node has taken it over"};
   if (is_fenced(*row, slot.opened.uuid) || is_data_fenced(*row, slot.opened.recorded_uuids) ||
       (!slot.is_attached && is_fenced_by_wildcard(*row, slot.opened))) {
     return make_fenced_disk_error();
@@ -223,6 +226,15 @@ void DiskSet::fill_report(wire::NodeReport& report) const {
     disk.set_node_cache_bytes(health.node_cache_bytes);
     disk.set_last_verification_micros(health.last_verification_micros);
   }
+}
+
+void DiskSet::remove_foreign_disks(wire::NodeReport& report) const {
+  auto& disks = *report.mutable_disks();
+  const auto is_foreign = [&](const wire::DiskReport& disk) {
+    const wire::DiskInfo* row = map_.find_disk(disk.id());
+    return row != nullptr && row->node() != node_;
+  };
+  disks.erase(std::remove_if(disks.begin(), disks.end(), is_foreign), disks.end());
 }
 
 void DiskSet::add_usage(wire::NodeReport& report) const {

@@ -21,8 +21,9 @@ class DiskSet {
     virtual void detach_disk(DiskId disk) = 0;
   };
 
-  DiskSet(const std::vector<DiskId>& disks, const Timing& timing, Runtime& runtime, const ClusterMap& map,
-          DiskOpener& opener);
+  // It uses only those of `disks` that the map assigns to `node`.
+  DiskSet(NodeId node, const std::vector<DiskId>& disks, const Timing& timing, Runtime& runtime,
+          const ClusterMap& map, DiskOpener& opener);
 
   // The disks get it with the next map.
   void set_scrub_interval(Duration interval) { scrub_interval_ = interval; }
@@ -32,6 +33,8 @@ class DiskSet {
   // Returns true if the controllers need a report now: a disk has failed or has begun to stall.
   bool tick(Listener& listener);
   void fill_report(wire::NodeReport& report) const;
+  // Omits the disks that the node's file still lists, although another node has taken them over.
+  void remove_foreign_disks(wire::NodeReport& report) const;
   void fill_heartbeat(wire::Heartbeat& heartbeat) const;
   // Adds DiskReport.usage to the disks that fill_report() listed.
   void add_usage(wire::NodeReport& report) const;
@@ -60,6 +63,7 @@ class DiskSet {
   void fail_disk(DiskId id, Slot& slot, Error error);
   [[nodiscard]] std::optional<Error> find_error(DiskId id, const Slot& slot) const;
 
+  const NodeId node_;
   const Timing& timing_;
   Duration scrub_interval_{};
   Runtime& runtime_;

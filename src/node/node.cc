@@ -48,7 +48,7 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServ
                          }),
       context_{options_.id,           runtime, transport, map_follower_.get_map(), leases_, pacer_,
                options_.commit_limits},
-      disks_(options_.disks, timing_, runtime, context_.map, disk_opener),
+      disks_(options_.id, options_.disks, timing_, runtime, context_.map, disk_opener),
       volumes_(context_, clock_, map_follower_),
       reads_(context_),
       commits_(context_, clock_, reads_, std::bind_front(&VolumeHost::find_coordinator, &volumes_)),
@@ -95,7 +95,7 @@ bool Node::is_suspended() const {
     return true;
   return std::ranges::any_of(options_.disks, [&](DiskId id) {
     const wire::DiskInfo* disk = get_map().find_disk(id);
-    return disk != nullptr && disk->is_suspended();
+    return disk != nullptr && disk->node() == options_.id && disk->is_suspended();
   });
 }
 
@@ -331,6 +331,7 @@ wire::NodeReport Node::make_report() {
   report.set_version(get_version());
   report.set_max_feature_level(options_.features.max_level);
   report.set_node(options_.id);
+  report.set_kernel_id(options_.kernel_id);
   *report.mutable_file_settings() = settings_.get_reported_values();
   report.set_process_id(leases_.get_process_id());
   report.set_map_revision(get_map().get_revision());
@@ -347,6 +348,7 @@ wire::NodeReport Node::make_report() {
   pauses_.record_progress(runtime_.now());
   report.set_max_pause_us(std::min<int64_t>(pauses_.get_max_pause() / 1us, UINT32_MAX));
   if (const wire::NodeInfo* node = get_map().find_node(options_.id)) {
+    if (node->machine() != options_.machine) report.set_machine(options_.machine);
     if (const auto round_trip = leases_.find_median_round_trip(node->site()))
       report.set_site_round_trip_us(*round_trip / 1us);
     report.set_link_round_trip_us(leases_.find_median_round_trip(1 - node->site()).value_or(0ns) / 1us);
@@ -359,6 +361,7 @@ wire::NodeReport Node::make_report() {
   scrubber_.fill_report(report);
   service_.fill_report(report);
   delays_.fill_report(report);
+  disks_.remove_foreign_disks(report);
   return report;
 }
 

@@ -30,6 +30,9 @@ struct NodeOptions {
   std::vector<DiskId> disks;
   // See DiskSpec::is_commit_log_disk.
   std::set<DiskId> commit_log_disks;
+  // See wire::NodeReport.
+  std::string machine;
+  uint64_t kernel_id = 0;
   // The caller has given their addresses to the transport.
   std::vector<PeerId> controllers;
   FileSettings file_settings;

@@ -298,11 +298,15 @@ std::vector<NodeId> LeaseTable::get_unstable_nodes() const {
 
 std::optional<Duration> LeaseTable::find_median_round_trip(SiteId site) const {
   std::vector<Duration> medians;
+  // One node stands for each other machine, so a slow machine is never the majority.
+  std::vector<MachineId> machines{map_.get_machines().get_machine(node_)};
   for (const auto& [id, peer] : peers_) {
+    const MachineId machine = map_.get_machines().get_machine(id);
     if (map_.get_node(id).site() != site || peer.echo_count < kRoundTripSampleCount ||
-        last_send_time_ > peer.reachable_until) {
+        last_send_time_ > peer.reachable_until || std::ranges::count(machines, machine) > 0) {
       continue;
     }
+    machines.push_back(machine);
     medians.push_back(select_lower_median(std::array(peer.round_trip_samples)));
   }
   return medians.empty() ? std::nullopt : std::optional(select_lower_median(medians));

@@ -61,6 +61,8 @@ struct ClusterShape {
   uint32_t disks_per_node = 2;
   uint32_t copies_per_site = 2;
   uint32_t volume_count = 32;
+  // By the node's index in its site, the number of its machine; empty for a machine each.
+  std::vector<uint32_t> machines{};
 };
 
 // North has the lower node ids. The nodes of a site take turns in four disk groups.
@@ -85,6 +87,9 @@ inline wire::MapUpdate make_test_map(const ClusterShape& shape) {
     node.set_id(id);
     node.set_name(fmt::format("n{}", id));
     node.set_site((id - 1) / shape.nodes_per_site);
+    if (!shape.machines.empty())
+      node.set_machine(
+          fmt::format("s{}-m{}", node.site(), shape.machines.at((id - 1) % shape.nodes_per_site)));
     for (uint32_t index = 0; index < shape.disks_per_node; ++index) {
       wire::DiskInfo& disk = *map.add_disks();
       disk.set_id(map.disks_size());

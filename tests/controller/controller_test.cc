@@ -96,21 +96,30 @@ TEST_F(ControllerTest, CutWithinASiteEvictsTheNodeWithoutALastCopy) {
   }
 }
 
-// Known issue U5.
-TEST_F(ControllerTest, CutFromTwoNodesOfItsSiteIsExpectedToEvictTheNodeWithALastCopy) {
+TEST_F(ControllerTest, NodeWithALastCopyStaysWhileFewNodesOfItsSiteAreCutFromIt) {
   start_cluster({.copies_per_site = 1, .volume_count = 2});
   cluster->is_resync_enabled = false;
   const auto& members = get_map().get_volume(2).config().members();
   const NodeId holder = get_map().get_disk(members[1].disk()).node();
   const std::set<PeerId> peers = holder > 6 ? std::set<PeerId>{5, 6} : std::set<PeerId>{7, 8};
-  cluster->disks[members[0].disk()].set_is_failed(true);
+  const DiskId failed_disk = members[0].disk();
+  cluster->disks[failed_disk].set_is_failed(true);
   cluster->runtime.run_for(1s);
   cluster->is_cut = [=](PeerId from, PeerId to) {
     return (from == holder && peers.contains(to)) || (to == holder && peers.contains(from));
   };
   cluster->runtime.run_for(30s);
-  ASSERT_TRUE(get_evicted_nodes().contains(holder)) << "the bug is fixed: require that holder is not evicted";
-  GTEST_SKIP() << "expected failure: the node with the last copy of volume 2 is evicted";
+  std::set<NodeId> evicted = get_evicted_nodes();
+  evicted.erase(get_map().get_disk(failed_disk).node());
+  EXPECT_EQ(evicted, peers);
+
+  cluster->is_cut = [=](PeerId from, PeerId to) {
+    return !is_controller(from) && !is_controller(to) && (from == holder || to == holder);
+  };
+  cluster->runtime.run_for(30s);
+  evicted = get_evicted_nodes();
+  evicted.erase(get_map().get_disk(failed_disk).node());
+  EXPECT_EQ(evicted, std::set<NodeId>{holder}) << "an isolated node keeps no other out";
 }
 
 TEST_F(ControllerTest, NodeOfTheWinnerDoesNotKeepOutTheOtherSite) {

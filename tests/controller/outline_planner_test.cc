@@ -68,6 +68,20 @@ TEST(OutlinePlanner, AddedDiskOfARemovedNodeIsRemoved) {
   EXPECT_TRUE(map.get_removed_disks().contains(2));
 }
 
+TEST(OutlinePlanner, DiskGoesToTheNodeThatTookItOverInALostRevision) {
+  ClusterMap map = make_map(make_map_update(kMinGenerationGap, 5));
+  wire::MapUpdate lost_map = make_map_update(9, 8);
+  lost_map.add_nodes()->set_id(2);
+  lost_map.mutable_disks(0)->set_node(2);
+  EXPECT_TRUE(merge_outline(map, lost_map));
+  EXPECT_EQ(map.get_disk(1).node(), 2);
+  wire::MapUpdate earlier_map = make_map_update(7, 6);
+  earlier_map.mutable_disks(0)->set_incarnation(1);
+  earlier_map.mutable_disks(0)->add_fenced_uuids("replaced");
+  EXPECT_TRUE(merge_outline(map, earlier_map));
+  EXPECT_EQ(map.get_disk(1).node(), 2);
+}
+
 TEST(OutlinePlanner, MergesACommitLogThatWasCreatedAfterTheLatestAction) {
   ClusterMap map = make_map(make_map_update(kMinGenerationGap, 5));
   wire::MapUpdate lost_map = make_map_update(9, 5);

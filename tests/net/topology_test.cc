@@ -67,7 +67,7 @@ TEST(Topology, ErrorsNameLineAndField) {
       {"127.0.0.1:7052", "0.0.0.0:7052", "cannot dial"},
       {"site = \"north\"", "site = \"east\"",
        "t.toml:6: nodes[0].site: \"east\" is not one of: north, south"},
-      {"site = \"north\"", "site = \"south\"", "site north has 1 nodes"},
+      {"site = \"north\"", "site = \"south\"", "site north has 1 machines"},
       {"127.0.0.1:7211", "10.0.0.1:7211",
        "controllers[0].etcd_client_address: 10.0.0.1:7211 is not a loopback"},
       {"127.0.0.1:7211", "127.example.com:7211", "is not a loopback"},

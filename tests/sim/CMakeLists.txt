@@ -21,6 +21,10 @@ set_tests_properties(SimulatorSeeds.From4000000 PROPERTIES COST 20)
 add_test(NAME SimulatorSeeds.From8000000 COMMAND twinstore-sim run --first-seed 8000000 --seeds 40 --jobs 1)
 set_tests_properties(SimulatorSeeds.From8000000 PROPERTIES COST 20)
 
+# From kFirstMachineSeed.
+add_test(NAME SimulatorSeeds.From8500000 COMMAND twinstore-sim run --first-seed 8500000 --seeds 33 --jobs 1)
+set_tests_properties(SimulatorSeeds.From8500000 PROPERTIES COST 20)
+
 add_test(NAME PlantedBugs.MatchTheSource COMMAND python3 ${PROJECT_SOURCE_DIR}/sim/plant_bugs.py --check)
 
 # Every seed that has ever failed. journal/bugs/simulator-bugs.md tells why.

@@ -15,7 +15,7 @@ Topology make_topology(const std::vector<std::string>& addresses, size_t disk_co
   Topology topology;
   for (const std::string& address : addresses) {
     NodeSpec& node = topology.nodes.emplace_back();
-    node.peer_address = address;
+    node.name = node.origin = node.peer_address = address;
     node.disks.resize(disk_count);
   }
   return topology;
@@ -37,6 +37,14 @@ TEST(NodeMemoryTest, StatedSizeIsKept) {
   Topology topology = make_topology({"a:1"});
   topology.storage.cache_bytes = 5;
   EXPECT_EQ(size_first_node(topology), NodeMemory(5, 2 * kGibibyte));
+}
+
+TEST(NodeMemoryTest, NodesOfANamedMachineDivideEitherSizeByTheirDisks) {
+  Topology topology = make_topology({"a:1", "b:1", "c:1"}, 9);
+  topology.nodes[0].disks.resize(3);
+  for (const size_t index : {0, 1}) topology.nodes[index].machine = topology.nodes[index].origin = "m";
+  topology.storage.write_buffer_bytes = 400;
+  EXPECT_EQ(size_first_node(topology), NodeMemory(2 * kGibibyte, 100));
 }
 
 class MemoryLimitTest : public testing::Test {

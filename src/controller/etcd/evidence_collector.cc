@@ -38,6 +38,8 @@ StartEvidence EvidenceCollector::collect_evidence(Time now, const wire::Supervis
   for (const auto& [node, record] : nodes_) {
     if (now - record.received_at >= kPresenceTimeout) continue;
     ++evidence.reporting_node_count;
+    // The topology may lack added nodes, and those of one emptied machine must not be a majority.
+    evidence.node_count = std::max<size_t>(evidence.node_count, node);
     evidence.disk_incarnations.insert(record.disk_incarnations.begin(), record.disk_incarnations.end());
     if (record.loaded_revision > evidence.loaded_node_revision) {
       evidence.loaded_node_revision = record.loaded_revision;
