@@ -129,3 +129,8 @@ New owners would then have waited for the 500 ms read lease, so that is now 400 
 | 20 nodes that stop over 0.5 s | 3 to 7% | 1.27, 1.25 s | 1.05, 1.05 s |
 
 A site that fails gradually still costs the duration of its failure plus about 0.5 s. The faster rule masked the planted bug `let_a_dead_site_win_a_cut`, whose test now also runs with two nodes per site.
+
+## A cut inside a site, and a last copy
+
+Model-written. The cover evicted a node that was cut from two of its site, although it had a volume's last copy. It now tries the cover without such nodes too, and takes it if that frees them of all cuts, loses no other last copy,
+and evicts at most a quarter of the working nodes. Without that bound, one isolated node would keep all others out, or leave a lone site with one disk group.

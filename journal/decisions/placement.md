@@ -35,3 +35,28 @@ Ownership uses the keyspace per node, the node's total and the disk's. The same 
 - Bytes are not weighed. A keyspace's volumes are alike unless a tag is large, and weights that change could reverse moves.
 - The test of a site's heaviest disk is gone. A pass searches once per keyspace and disk; its time at full size was not measured again.
 - A nearly full site could end with its only room beside the other copy of the volume that needs it. Other volumes now move there, for one such volume at a time.
+
+## Balance by bytes and capacity
+
+Model-written. It replaces the counts of copies above. A few large tags, or disks of two sizes, left nodes uneven although their counts were equal.
+
+A volume now weighs its measured bytes against its keyspace's mean, and each load is divided by capacity. The three measures and their tolerances stay, so moves still end. Ownership stays a count.
+Sizes that change cannot reverse a move unless a load changes by twice the tolerance.
+
+`CopyBalancerTest` runs the planner alone, and doubles the nodes. An exact balance would move half of the bytes. Planning times are processor time on a busy machine, one run each.
+
+| Case | Bytes moved | Largest deviation of a keyspace's bytes or owners on a node | Longest pass |
+|---|---|---|---|
+| 24 to 48 nodes, 576 disks, 4,098 equal volumes | 48% | 7% | 35 ms |
+| 8 to 16 nodes, 768 volumes, of which every 16th is twelve times as large | 51% | 9% | 4 ms |
+| Then 30 rounds in which every size changes by up to 10% either way; 30 more | 0.38%; 0.02% | | |
+| A third of the nodes have disks of twice the size, and then another third | None at creation | 15% | 3 ms |
+| 48 nodes, of which a quarter form a machine that must hold half of the copies | None | | 29 ms |
+
+| Attempt | Result |
+|---|---|
+| Any useful move, as before | The second case moved 56%. A new node that had received one large volume passed its small ones on. |
+| No move to a heavier disk, even for a lighter node | Still 56%, so the guess that sources were chosen badly was wrong. Removed. |
+| **Nodes below the mean keep their copies while one above it can give** | 51%. Without the second condition, a machine that is below the mean for good would never fill a new disk. |
+| Rank new copies by (count + 0.5) / capacity | Large and small disks never tied, so they shared no volume, and ownership could not even out: 50% off. Rounding the quotient down mixes them. |
+| Try every disk for every copy, behind a test against the site's least loads | 234 ms of wall time in the last case, where every copy has lighter disks that it cannot use. The search now skips whole nodes and machines. The former cache did not cover that case either. |
