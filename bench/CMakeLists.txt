@@ -8,3 +8,5 @@ add_executable(twinstore-density-bench density/main.cc density/blocking_store.cc
 target_link_libraries(twinstore-density-bench PRIVATE twinstore_net twinstore_storage twinstore_allocator)
 add_executable(twinstore-transaction-bench transactions/main.cc)
 target_link_libraries(twinstore-transaction-bench PRIVATE twinstore_workload twinstore_allocator)
+add_executable(twinstore-tracing-bench tracing/main.cc)
+target_link_libraries(twinstore-tracing-bench PRIVATE twinstore_node twinstore_net twinstore_allocator)

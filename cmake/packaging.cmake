@@ -50,9 +50,9 @@ set(CPACK_DEBIAN_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 # The units reload through /bin/kill, which is in procps.
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "procps, systemd | systemd-standalone-sysusers")
-# Only controllers need etcd. They edit its write-ahead log, so they run no other series than 3.4.
+# Only controllers need etcd. They edit its write-ahead log, so they run no other series than 3.4 and 3.5.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server (>= 3.4)")
-set(CPACK_DEBIAN_PACKAGE_BREAKS "etcd-server (<< 3.4), etcd-server (>= 3.5~)")
+set(CPACK_DEBIAN_PACKAGE_BREAKS "etcd-server (<< 3.4), etcd-server (>= 3.6~)")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/deploy/debian/postinst ${PROJECT_SOURCE_DIR}/deploy/debian/prerm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 include(CPack)

@@ -288,21 +288,30 @@ TEST_F(RestartTest, BusyPortIsNotTakenForDamage) {
   EXPECT_EQ(get_member_id(kNorth1), member_id);
 }
 
-TEST_F(RestartTest, UnsupportedEtcdVersionLeavesTheLogUnchanged) {
+TEST_F(RestartTest, UnsupportedOrDowngradedEtcdLeavesTheLogUnchanged) {
   const uint64_t member_id = get_member_id(kNorth1);
   kill_controllers({kNorth1});
   const auto wal_path = get_etcd_path(kNorth1) / "member/wal/0000000000000000-0000000000000000.wal";
   const std::string wal = read_file(wal_path).value();
-  ASSERT_TRUE(write_file_atomically(root / "etcd", "#!/bin/sh\necho 'etcd Version: 3.5.16'\n"));
-  std::filesystem::permissions(root / "etcd", std::filesystem::perms::owner_all);
+  const auto marker_path = get_etcd_path(kNorth1).parent_path() / "has-run-etcd-3.5";
+  ASSERT_TRUE(write_file_atomically(marker_path, ""));
   // NOLINTBEGIN(concurrency-mt-unsafe): no other thread reads the environment.
   const std::string search_path = std::getenv("PATH");
   setenv("PATH", root.c_str(), 1);
-  start_controllers({kNorth1});
-  expect_stopped({kNorth1}, "3.5.16");
+  for (const char* version : {"3.5.2", "3.6.0", "3.4.23"}) {
+    kill_controllers({kNorth1});
+    ASSERT_TRUE(
+        write_file_atomically(root / "etcd", fmt::format("#!/bin/sh\necho 'etcd Version: {}'\n", version)));
+    std::filesystem::permissions(root / "etcd", std::filesystem::perms::owner_all);
+    start_controllers({kNorth1});
+    expect_stopped({kNorth1}, version);
+  }
+  std::filesystem::remove(marker_path);
+  kill_controllers({kNorth1});
   setenv("PATH", search_path.c_str(), 1);
   // NOLINTEND(concurrency-mt-unsafe)
   EXPECT_TRUE(read_file(wal_path).value() == wal);
+  start_controllers({kNorth1});
   ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
   EXPECT_EQ(get_member_id(kNorth1), member_id);
 }
