@@ -67,18 +67,19 @@ export function renderKeys(profile) {
 
 /** @param {Message | undefined} profile */
 export function renderSlowRequests(profile) {
-  const rows = (profile?.slowRequests ?? []).map((/** @type {Message} */ row) => [
-    formatTime(Number(row.timeMicros) / 1000),
-    row.requestId,
-    row.method,
-    createName(row.office),
-    String(row.httpStatus),
-    formatNumber(row.durationMs),
-    formatStages(row),
-    row.key === undefined ? "–" : createName(row.key),
-  ]);
-  const headings = ["Time", "Request id", "Method", "Office", "Status", "ms", "Stages, ms", "First key"];
-  return [createDetails(profile ? `Latest slow requests (${rows.length})` : "Slow requests are unknown", createList("slow", headings, rows))];
+  const items = (profile?.slowRequests ?? []).map((/** @type {Message} */ row) =>
+    createElement(
+      "li",
+      { "data-key": row.requestId },
+      createElement("time", {}, formatTime(Number(row.timeMicros) / 1000)),
+      createElement("b", {}, `${row.method} ${row.requestId}`),
+      " of ",
+      createElement("bdi", {}, row.office),
+      `: status ${row.httpStatus} after ${formatNumber(row.durationMs)} ms; ${formatStages(row)}`,
+      row.key !== undefined && createName(row.key),
+    ),
+  );
+  return [createDetails(profile ? `Latest slow requests (${items.length})` : "Slow requests are unknown", createElement("ul", {}, ...items))];
 }
 
 /** @param {Message[]} keyspaces */

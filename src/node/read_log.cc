@@ -51,6 +51,10 @@ LoggedRead describe_read(const google::protobuf::Message& request) {
     // An empty prefix asks for all keys.
     if (!value.empty() || field->name() == "prefix") read.request_fields.emplace_back(name, std::move(value));
   }
+  // The sum over a narrow range is a record's value, and its reply has no key.
+  if (const auto* scan = google::protobuf::DynamicCastToGenerated<v1::ScanRequest>(&request);
+      scan != nullptr && scan->aggregate())
+    read.request_fields.emplace_back("aggregate", "true");
   if (const auto* commit = google::protobuf::DynamicCastToGenerated<v1::CommitRequest>(&request)) {
     read.is_commit = true;
     for (const v1::Condition& condition : commit->conditions())

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/json.hpp>
 #include <fstream>
 
@@ -66,6 +67,15 @@ bool lists_key(const json::object& line, std::string_view name, const std::strin
          std::ranges::count(field->get_array(), json::value(key)) > 0;
 }
 
+// Whether the line is that of a long page or an aggregate, and its range has `key`.
+bool covers_key(const json::object& line, const std::string& key) {
+  if (!line.contains("aggregate"))
+    return get_text(line, "first_key") <= key && key <= get_text(line, "last_key");
+  const std::string end_key = get_text(line, "end_key");
+  return key.starts_with(get_text(line, "prefix")) && get_text(line, "start_key") <= key &&
+         (end_key.empty() || key < end_key);
+}
+
 void add_accesses(const json::object& line, const v1::SearchReadLogRequest& request,
                   v1::SearchReadLogResponse& response) {
   v1::KeyAccess access;
@@ -85,8 +95,7 @@ void add_accesses(const json::object& line, const v1::SearchReadLogRequest& requ
   };
   const std::string& key = request.key();
   if (lists_key(line, "keys", key)) add_access(v1::KeyAccess::KIND_READ);
-  if (get_text(line, "first_key") <= key && key <= get_text(line, "last_key"))
-    add_access(v1::KeyAccess::KIND_RANGE_READ);
+  if (covers_key(line, key)) add_access(v1::KeyAccess::KIND_RANGE_READ);
   if (!lists_key(line, "changed_keys", key)) return;
   access.set_version(parse_integer(get_text(line, "version")).value_or(0));
   add_access(access.version() != 0 ? v1::KeyAccess::KIND_CHANGE : v1::KeyAccess::KIND_UNKNOWN_CHANGE);
@@ -107,12 +116,15 @@ Result<bool> search_file(const fs::path& path, const v1::SearchReadLogRequest& r
     return false;
   }
   file.seekg(static_cast<std::streamoff>(cursor.offset));
-  const std::string encoded_key = json::serialize(json::string_view(request.key()));
+  // No other line needs to be parsed.
+  const std::array<std::string, 3> markers = {json::serialize(json::string_view(request.key())),
+                                              R"("first_key":)", R"("aggregate":)"};
   const uint64_t end_offset = cursor.offset + kPageBytes;
   // A last line without its newline is still being appended.
   for (std::string text; cursor.offset < end_offset && std::getline(file, text) && !file.eof();
        cursor.offset += text.size() + 1) {
-    if (text.find(encoded_key) == std::string::npos && text.find(R"("first_key":)") == std::string::npos)
+    if (std::ranges::none_of(
+            markers, [&](const std::string& marker) { return text.find(marker) != std::string::npos; }))
       continue;
     json::error_code error;
     if (const json::value line = json::parse(text, error); line.is_object()) {

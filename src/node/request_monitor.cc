@@ -24,8 +24,8 @@ constexpr int kBusyStatus = 429;
 enum OfficeColumn : uint8_t { kRequests, kOperations, kBytes, kOfficeConflicts, kRefusals, kCommits };
 enum KeyColumn : uint8_t { kReads, kWrites, kKeyConflicts };
 
-const std::string& get_key(const std::string& key) { return key; }
-const std::string& get_key(const auto& operation) { return operation.key(); }
+std::string_view get_key(const std::string& key) { return key; }
+std::string_view get_key(const auto& operation) { return operation.key(); }
 
 double to_milliseconds(Duration duration) { return duration / 1.0ms; }
 
@@ -85,7 +85,7 @@ void RequestMonitor::record_operations(const Operations& operations, size_t colu
   // The offset varies, so that no position in a request is always skipped.
   for (int index = static_cast<int>(trace.id.micros % stride); index < operations.size(); index += stride) {
     // A range condition has no key.
-    if (const std::string& key = get_key(operations[index]); !key.empty())
+    if (const std::string_view key = get_key(operations[index]); !key.empty())
       keys_.add_weight(key, 1, counts, now);
   }
   if (trace.first_key.empty() && !operations.empty()) trace.first_key = get_key(operations[0]);

@@ -40,6 +40,8 @@ TEST_F(ReadLogSearchTest, FindsEachKindAndReportsWhatItCannotRead) {
 {"token":"other","keys":["north/k2"],"transaction_id":"north/k"}
 {"token":"inside","first_key":"north/a","last_key":"north/z","count":200}
 {"token":"outside","first_key":"north/l","last_key":"north/z","count":200}
+{"token":"sum","prefix":"north/","start_key":"north/k","aggregate":"true","keys":[]}
+{"token":"other-sum","prefix":"north/","end_key":"north/k","aggregate":"true","keys":[]}
 {"token":"torn","keys":["north/k"{"token":"next"}
 {"token":"both","request_id":"3-10","keys":["north/k"],"changed_keys":["north/k"],"version":"5"}
 {"token":"unknown","keys":[],"changed_keys":["north/k"]}
@@ -54,9 +56,9 @@ TEST_F(ReadLogSearchTest, FindsEachKindAndReportsWhatItCannotRead) {
   for (const v1::KeyAccess& access : found.accesses())
     accesses.push_back(fmt::format("{} {} {}", access.token_name(), v1::KeyAccess::Kind_Name(access.kind()),
                                    access.time_micros()));
-  EXPECT_THAT(accesses,
-              ElementsAre("old KIND_READ 1799416987000000", "inside KIND_RANGE_READ 0", "both KIND_READ 16",
-                          "both KIND_CHANGE 16", "unknown KIND_UNKNOWN_CHANGE 0"));
+  EXPECT_THAT(accesses, ElementsAre("old KIND_READ 1799416987000000", "inside KIND_RANGE_READ 0",
+                                    "sum KIND_RANGE_READ 0", "both KIND_READ 16", "both KIND_CHANGE 16",
+                                    "unknown KIND_UNKNOWN_CHANGE 0"));
   EXPECT_THAT(found.warnings(),
               testing::UnorderedElementsAre(HasSubstr("is damaged"), HasSubstr("decompress")));
 }

@@ -54,6 +54,7 @@ class RequestTracingTest(BackupTestCase):
 
         self.run_program("twinstore", "put", key, "issued", "--config", "office17.json", "--actor", ACTOR, "--json")
         self.run_command(f"get {key} --actor police --home-site south")
+        self.run_command(f"aggregate {key} --actor analyst")
         self.run_command("backup create snapshot north/authors/")
         self.run_lab("fault", "kill", "site:north")
         self.run_command(f"put {key} revoked --transaction-id job-1 --config office17.json --timeout 60")
@@ -85,6 +86,7 @@ class RequestTracingTest(BackupTestCase):
         # Each node that answered a hedged request has a line.
         changes = {row["version"]: (row["tokenName"], row["actor"]) for row in accesses if row["kind"] == "KIND_CHANGE"}
         self.assertEqual(list(changes.values()), expected)
+        self.assertEqual({row["kind"] for row in accesses if row["actor"] == "analyst"}, {"KIND_RANGE_READ"})
         police = [row for row in accesses if row["actor"] == "police"]
         self.assertEqual(
             {(row["kind"], row["method"], row["address"]) for row in police}, {("KIND_READ", "Get", "127.0.0.1")}

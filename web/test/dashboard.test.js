@@ -182,10 +182,10 @@ test("the office and key of a load are named as text, and a monitor token sees n
     await waitForText("#requests .note", /commits\/s fail their condition/);
     for (const list of ["contended", "hot"]) await waitForText(`#keys [data-key=${list}] tr`, key);
     runLab("fault", "delay", "site:south", "--latency-ms", "60");
-    await page.locator("#slow-requests td", { hasText: key }).first().waitFor({ state: "attached" });
+    await page.locator("#slow-requests li", { hasText: key }).first().waitFor({ state: "attached" });
     runLab("fault", "heal", "all");
     await page.locator("#slow-requests summary").click();
-    await waitForText("#slow-requests td", /queue \d+, lock \d+ \(volume [1-9]\d*\), commit \d+/);
+    await waitForText("#slow-requests li", /queue \d+, lock \d+ \(volume [1-9]\d*\), commit \d+/);
     await saveScreenshot("load");
     assert.equal(await page.locator("main img, main script").count(), 0);
     for (const viewport of [PHONE, DESKTOP]) {
