@@ -1,6 +1,7 @@
-// The format is that of wal/wal.go, wal/encoder.go and wal/decoder.go in etcd 3.4 and 3.5. A segment is a sequence of
-// frames followed by zeros. A frame is a little-endian length, whose top byte describes the padding, then a
-// record padded to 8 bytes. A record's checksum is the CRC-32C of the data of all records up to it.
+// The format is that of wal/wal.go, wal/encoder.go and wal/decoder.go in etcd 3.4 and 3.5. A segment is a
+// sequence of frames followed by zeros. A frame is a little-endian length, whose top byte describes the
+// padding, then a record padded to 8 bytes. A record's checksum is the CRC-32C of the data of all records up
+// to it.
 
 #include "controller/etcd/etcd_wal.h"
 
