@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/key_share.h"
 #include "cluster/placement.h"
 #include "common/check.h"
 #include "common/process_config.h"
@@ -351,7 +352,12 @@ bool Cluster::is_fully_redundant() const {
 std::optional<std::string> Cluster::find_unsettled_replica() const {
   if (const auto volume = checker_->find_volume_with_undecided_attempt())
     return fmt::format("an attempt is undecided in volume {}", *volume);
+  for (const wire::KeyspaceInfo& keyspace : get_map().get_settings().keyspaces()) {
+    if (get_map().list_keyspace_volumes(keyspace).size() < get_target_volume_count(keyspace))
+      return fmt::format("keyspace {} has not finished its splits", keyspace.name());
+  }
   for (const auto& [id, volume] : get_map().get_all_volumes()) {
+    if (volume.has_foreign_cells()) return fmt::format("volume {} has not finished its purge", id);
     if (is_commit_log(id) && std::ranges::count_if(volume.config().members(), &wire::Member::is_in_sync) <
                                  2 * std::min<int64_t>(kCommitLogCopiesPerSite, options_.groups_per_site)) {
       return fmt::format("commit log {} lacks copies", id);
@@ -379,6 +385,11 @@ std::optional<std::string> Cluster::find_unsettled_replica() const {
                            stored->generations.size(), id);
       }
       const Cells& cells = disk.get_visible_cells().get_cells({id, header.generation()});
+      const wire::KeyShare share = get_map().get_key_share(id);
+      for (auto cell = cells.lower_bound(kFirstRecordKey); cell != cells.end(); ++cell) {
+        if (volume.salvage_epoch() == 0 && !contains_cell(share, cell->first))
+          return fmt::format("disk {} keeps the foreign key {} in volume {}", member.disk(), cell->first, id);
+      }
       if (first_cells == nullptr) first_cells = &cells;
       if (cells != *first_cells) {
         return fmt::format("disks {} and {} differ in volume {}", volume.config().members(0).disk(),

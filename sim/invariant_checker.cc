@@ -32,6 +32,19 @@ v1::Mutation make_mutation(const RecordOperation& operation) {
   return mutation;
 }
 
+// Each part with the volume that voted for it, and again with each volume that was split off since.
+auto list_volume_parts(const ClusterMap& map, const wire::CommitRecord& record) {
+  std::vector<std::pair<VolumeId, const wire::CommitRecord::Part&>> parts;
+  for (const wire::CommitRecord::Part& part : record.parts()) parts.emplace_back(part.volume(), part);
+  for (size_t index = 0; index < parts.size(); ++index) {
+    const wire::CommitRecord::Part& part = parts[index].second;
+    for (const VolumeId child : map.get_splits().get_children(parts[index].first)) {
+      if (part.vote_epoch() < map.get_volume(child).origin().epoch()) parts.emplace_back(child, part);
+    }
+  }
+  return parts;
+}
+
 }  // namespace
 
 InvariantChecker::InvariantChecker(World& world, const ClusterMap& map, const std::deque<Disk>& disks)
@@ -46,6 +59,10 @@ void InvariantChecker::observe_metadata(VolumeId volume, const std::string& meta
 }
 
 void InvariantChecker::observe_durable_entry(DiskId disk, VolumeId volume, const LogEntry& entry) {
+  for (const VolumeId child : map_.get_splits().get_children(volume)) {
+    if (map_.get_splits().has_inherited_epoch(child, volume, entry.epoch))
+      observe_durable_entry(disk, child, entry);
+  }
   Entry& known = volumes_[volume].entries[{entry.epoch, entry.index}];
   known.disks.insert(disk);
   if (!known.payload) {
@@ -95,8 +112,8 @@ void InvariantChecker::index_entry(VolumeId volume, const LogEntry& entry) {
 void InvariantChecker::check_mutation_count(VolumeId volume, const wire::Commit& commit) {
   const auto logged = records_.find({commit.log(), commit.timestamp()});
   if (logged == records_.end() || map_.get_volume(volume).salvage_epoch() != 0) return;
-  for (const wire::CommitRecord::Part& part : logged->second.record.parts()) {
-    if (part.volume() == volume &&
+  for (const auto& [part_volume, part] : list_volume_parts(map_, logged->second.record)) {
+    if (part_volume == volume &&
         decode_operations(part.mutations()).size() != decode_operations(commit.mutations()).size()) {
       world_.report_violation("durability: volume {} lost a staged value of transaction {}", volume,
                               commit.transaction_id());
@@ -136,18 +153,18 @@ void InvariantChecker::check_release(RecordId id) {
   released_records_.insert(id);
   const wire::CommitRecord& record = records_.at(id).record;
   const auto acknowledged = acknowledged_durabilities_.find(id);
-  for (const wire::CommitRecord::Part& part : record.parts()) {
+  for (const auto& [volume, part] : list_volume_parts(map_, record)) {
     v1::Durability durability = v1::DURABILITY_UNSPECIFIED;
-    for (const LogPosition position : part_positions_[{id, part.volume()}]) {
-      if (volumes_[part.volume()].history.can_commit(position))
-        durability = std::max(durability, measure_durability(part.volume(), position));
+    for (const LogPosition position : part_positions_[{id, volume}]) {
+      if (volumes_[volume].history.can_commit(position))
+        durability = std::max(durability, measure_durability(volume, position));
     }
     const bool is_promised = acknowledged != acknowledged_durabilities_.end() &&
                              (!part.mutations().empty() || part.stores_outcome());
     if (durability >= (is_promised ? acknowledged->second : v1::DURABILITY_TWO_DISK_GROUPS)) continue;
     world_.report_violation(
         "durability: commit log {} released transaction {}, which volume {} holds with {}", id.first,
-        record.transaction_id(), part.volume(), v1::Durability_Name(durability));
+        record.transaction_id(), volume, v1::Durability_Name(durability));
   }
 }
 
@@ -283,15 +300,32 @@ bool InvariantChecker::is_current(DiskId disk, Incarnation incarnation) const {
 void InvariantChecker::check_in_sync_members(VolumeId volume) {
   for (const wire::Member& member : map_.get_volume(volume).config().members()) {
     if (!member.is_in_sync() || !is_current(member)) continue;
-    if (const auto index =
-            volumes_[volume].history.find_missing_index(disks_[member.disk() - 1].get_image(), volume)) {
+    const DiskImage& image = disks_[member.disk() - 1].get_image();
+    // Until its fork has finished, a disk holds a volume in the copy of an ancestor.
+    VolumeId stored = volume;
+    while (map_.get_splits().get_parent(stored) != 0 &&
+           (!image.logs.contains(stored) || image.logs.at(stored).metadata.empty()))
+      stored = map_.get_splits().get_parent(stored);
+    if (const auto index = volumes_[volume].history.find_missing_index(image, stored)) {
       world_.report_violation("in sync: disk {} is in sync for volume {} without committed entry {}",
                               member.disk(), volume, *index);
     }
   }
 }
 
+void InvariantChecker::inherit_history(VolumeId parent, VolumeId child) {
+  volumes_[child] = volumes_[parent];
+  for (const auto& [id, logged] : records_) {
+    if (const auto positions = part_positions_.find({id, parent}); positions != part_positions_.end())
+      part_positions_[{id, child}] = positions->second;
+  }
+}
+
 void InvariantChecker::check_map_update(const wire::MapUpdate& update) {
+  for (const wire::VolumeInfo& volume : update.volumes()) {
+    if (volume.has_origin() && !volumes_.contains(volume.id()))
+      inherit_history(volume.origin().parent(), volume.id());
+  }
   const bool has_altered_cell = std::ranges::any_of(disks_, &Disk::has_altered_cell);
   for (const wire::VolumeInfo& volume : update.volumes()) {
     if (!has_altered_cell && !volume.last_scrub().mismatched_disks().empty())

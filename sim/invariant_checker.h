@@ -93,6 +93,7 @@ class InvariantChecker : public DiskObserver {
   void check_staged_values(const wire::CommitRecord& record, v1::Durability durability);
   // A volume logs every mutation of its part, unless an operator has accepted a loss.
   void check_mutation_count(VolumeId volume, const wire::Commit& commit);
+  void inherit_history(VolumeId parent, VolumeId child);
   void add_committed(VolumeId volume, LogPosition position);
   [[nodiscard]] v1::Durability measure_durability(VolumeId volume, LogPosition position) const;
   void check_in_sync_members(VolumeId volume);

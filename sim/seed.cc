@@ -9,6 +9,7 @@
 #include "sim/fault_injector.h"
 #include "sim/machine_operator.h"
 #include "sim/scenario.h"
+#include "sim/split_operator.h"
 #include "sim/transaction_workload.h"
 #include "sim/workload.h"
 
@@ -192,8 +193,11 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   if (options.spare_witness_count > 0) controller_operator.emplace(scenario);
   std::optional<MachineOperator> machine_operator;
   if (has_machines) machine_operator.emplace(scenario);
+  std::optional<SplitOperator> split_operator;
+  if (seed >= kFirstSplitSeed && seed / 4 % 2 == 0) split_operator.emplace(cluster);
   world.run_for(random.choose<Duration>({4s, 7s, 7s, 14s}));
   injector.stop();
+  split_operator.reset();
   scenario.heal_cluster();
   if (controller_operator) controller_operator->finish_changes();
   if (machine_operator) machine_operator->finish_changes();

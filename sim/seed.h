@@ -15,6 +15,8 @@ inline constexpr uint64_t kFirstWitnessSeed = 4'000'000;
 inline constexpr uint64_t kFirstTransactionSeed = 8'000'000;
 // From this seed, 3 in 11 have several nodes on a machine, and run the MachineOperator.
 inline constexpr uint64_t kFirstMachineSeed = 8'500'000;
+// From this seed, half run the SplitOperator.
+inline constexpr uint64_t kFirstSplitSeed = 8'000'000;
 
 struct SeedResult {
   std::optional<std::string> violation;

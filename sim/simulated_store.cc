@@ -246,6 +246,22 @@ void SimulatedStore::create_snapshot(CellSpace /*space*/,
       {.done = [this, done = std::move(done)] { done(std::make_shared<CellTable>(visible_cells_)); }});
 }
 
+void SimulatedStore::fork_cells(CellSpace source, StoreBatch batch, Task on_durable) {
+  const VolumeId volume = batch.space.volume;
+  add_cell_operation({.done = [this, source, batch = std::move(batch)] {
+    TWINSTORE_CHECK(visible_cells_.find_volume(batch.space.volume) == nullptr);
+    for (const VolumeId flushed : {source.volume, batch.space.volume})
+      persist_cell_writes(unflushed_writes_.size(), flushed);
+    const Cells cells = visible_cells_.get_cells(source);
+    for (CellTable* table : {&visible_cells_, &disk_.image_.cells}) {
+      table->apply(batch);
+      table->replace_cells(batch.space, "", cells);
+    }
+    disk_.observer_.observe_durable_batch(disk_.id_, batch);
+  }});
+  flush(volume, std::move(on_durable));
+}
+
 void SimulatedStore::remove_volume(VolumeId volume) {
   cancel_ingestions(volume, std::nullopt);
   ++log_removal_counts_[volume];

@@ -45,6 +45,7 @@ class SimulatedStore final : public DiskStore {
                     std::function<void(ExportedCells)> done) override;
   void ingest_cells(CellSpace space, std::string chunk, WorkClass work_class,
                     std::function<void(IngestResult)> done) override;
+  void fork_cells(CellSpace source, StoreBatch batch, Task on_durable) override;
   void remove_volume(VolumeId volume) override;
 
  private:

@@ -320,7 +320,7 @@ class BackupFollower {
     return std::ranges::any_of(base.partitions(), [&](const RepositoryBase::Partition& partition) {
       const auto entry = volume_counts.find(partition.keyspace());
       return entry == volume_counts.end() ||
-             entry->second != repository_.get_catalog().volume_counts().at(partition.keyspace());
+             entry->second < repository_.get_catalog().volume_counts().at(partition.keyspace());
     });
   }
 

@@ -128,9 +128,19 @@ void add_keyspace_commands(CLI::App& group) {
                   "Its home site; if unset, ownership is spread over both");
   add->add_option_function<uint32_t>(
          "--volumes", [request](uint32_t count) { request->set_volume_count(count); },
-         "Its number of volumes, which cannot change later")
+         "Its number of volumes, which can be doubled later")
       ->required();
   set_change_action(*add, "AddKeyspace", request);
+
+  CLI::App* split = group.add_subcommand("split", "Multiply the volumes of a keyspace while it serves");
+  const auto split_request = std::make_shared<v1::SplitKeyspaceRequest>();
+  split->add_option("NAME", *split_request->mutable_name(), "The keyspace")->required();
+  split
+      ->add_option_function<uint32_t>(
+          "--volumes", [split_request](uint32_t count) { split_request->set_volume_count(count); },
+          "Its new number of volumes: the present one times a power of two")
+      ->required();
+  set_change_action(*split, "SplitKeyspace", split_request);
 }
 
 void add_maintenance_commands(CLI::App& app) {

@@ -3,8 +3,10 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
+#include "cluster/key_share.h"
 #include "common/keys.h"
 
 namespace twinstore {
@@ -42,7 +44,7 @@ Result<> validate_rows(const wire::MapUpdate& update, const ClusterMap& base) {
         is_commit_log(volume.id())
             ? volume.id() < kFirstCommitLogId + kFirstControllerId &&
                   (has_node(volume.home_node()) || base.get_removed_nodes().contains(volume.home_node()))
-            : volume.id() != 0 && volume.id() <= kMaxVolumeId;
+            : volume.id() > volume.origin().parent() && volume.id() <= kMaxVolumeId;
     if (!is_valid_id || !is_valid_config(volume.config()) ||
         !std::ranges::all_of(volume.history(), is_valid_config) ||
         !std::ranges::all_of(volume.stale(), has_disk)) {
@@ -100,8 +102,12 @@ void ClusterMap::put_rows(const wire::MapUpdate& update) {
   for (const auto& node : update.nodes()) nodes_.put(node);
   if (!update.nodes().empty()) machines_ = MachineTable(get_nodes());
   for (const auto& disk : update.disks()) disks_.put(disk);
-  for (const auto& volume : update.volumes())
+  std::set<VolumeId> new_children;
+  for (const auto& volume : update.volumes()) {
+    if (volume.has_origin() && find_volume(volume.id()) == nullptr) new_children.insert(volume.id());
     is_commit_log(volume.id()) ? commit_logs_.put(volume) : volumes_.put(volume);
+  }
+  for (const VolumeId child : new_children) splits_.add_child(child, get_volume(child).origin());
   if (update.events().empty()) return;
   events_.insert(events_.end(), update.events().begin(), update.events().end());
   for (const EventClass event_class : {EventClass::kDecision, EventClass::kAction, EventClass::kTransfer})
@@ -141,8 +147,9 @@ const wire::KeyspaceInfo* ClusterMap::find_keyspace(std::string_view name) const
 }
 
 const wire::KeyspaceInfo* ClusterMap::find_volume_keyspace(VolumeId volume) const {
+  const VolumeId root = splits_.get_root(volume);
   for (const auto& keyspace : settings_.keyspaces()) {
-    if (volume >= keyspace.first_volume() && volume - keyspace.first_volume() < keyspace.volume_count()) {
+    if (root >= keyspace.first_volume() && root - keyspace.first_volume() < keyspace.volume_count()) {
       return &keyspace;
     }
   }
@@ -151,9 +158,49 @@ const wire::KeyspaceInfo* ClusterMap::find_volume_keyspace(VolumeId volume) cons
 
 VolumeId ClusterMap::find_key_volume(std::string_view key) const {
   const auto* keyspace = find_keyspace(get_keyspace_name(key));
-  if (keyspace == nullptr || keyspace->volume_count() == 0) return 0;
-  const VolumeId volume = keyspace->first_volume() + get_volume_index(key, keyspace->volume_count());
-  return find_volume(volume) != nullptr ? volume : 0;
+  return keyspace == nullptr ? 0 : find_hash_volume(*keyspace, compute_placement_hash(key));
+}
+
+VolumeId ClusterMap::find_hash_volume(const wire::KeyspaceInfo& keyspace, uint64_t hash) const {
+  if (keyspace.volume_count() == 0) return 0;
+  const VolumeId root = keyspace.first_volume() + (hash % keyspace.volume_count());
+  return find_volume(root) != nullptr ? splits_.find_leaf(root, hash / keyspace.volume_count()) : 0;
+}
+
+bool ClusterMap::is_split_pending(VolumeId volume) const {
+  const wire::KeyspaceInfo* keyspace = find_volume_keyspace(volume);
+  return keyspace != nullptr && splits_.get_split_count(volume) < keyspace->split_count();
+}
+
+std::vector<VolumeId> ClusterMap::list_keyspace_volumes(const wire::KeyspaceInfo& keyspace) const {
+  std::vector<VolumeId> volumes(keyspace.volume_count());
+  std::iota(volumes.begin(), volumes.end(), keyspace.first_volume());
+  for (size_t index = 0; index < volumes.size(); ++index)
+    std::ranges::copy(splits_.get_children(volumes[index]), std::back_inserter(volumes));
+  std::ranges::sort(volumes);
+  return volumes;
+}
+
+wire::KeyShare ClusterMap::get_key_share(VolumeId volume, VolumeId last_volume) const {
+  wire::KeyShare share;
+  share.set_split_count(splits_.get_split_count(volume, last_volume));
+  if (share.split_count() == 0) return share;
+  share.set_initial_volume_count(find_volume_keyspace(volume)->volume_count());
+  share.set_bits(splits_.get_bits(volume));
+  return share;
+}
+
+VolumeId ClusterMap::find_related_volume(VolumeId volume, std::string_view cell_key) const {
+  if (splits_.get_split_count(volume) == 0) return volume;
+  return splits_.find_leaf(splits_.get_root(volume),
+                           compute_cell_key_hash(cell_key) / find_volume_keyspace(volume)->volume_count());
+}
+
+VolumeId ClusterMap::get_next_volume_id() const {
+  VolumeId id = get_volumes().empty() ? 1 : get_volumes().rbegin()->first + 1;
+  for (const auto& keyspace : settings_.keyspaces())
+    id = std::max(id, keyspace.first_volume() + keyspace.volume_count());
+  return id;
 }
 
 NodeId ClusterMap::find_owner_node(VolumeId volume) const {

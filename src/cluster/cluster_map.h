@@ -10,6 +10,7 @@
 
 #include "cluster/machine_table.h"
 #include "cluster/row_table.h"
+#include "cluster/split_tree.h"
 #include "common/ids.h"
 #include "common/result.h"
 #include "twinstore/wire/cluster.pb.h"
@@ -77,7 +78,21 @@ class ClusterMap {
   [[nodiscard]] const wire::KeyspaceInfo* find_volume_keyspace(VolumeId volume) const;
   // Also 0 while the keyspace's volumes are not created yet.
   [[nodiscard]] VolumeId find_key_volume(std::string_view key) const;
+  // The same for a key or outcome cell with the placement hash `hash`.
+  [[nodiscard]] VolumeId find_hash_volume(const wire::KeyspaceInfo& keyspace, uint64_t hash) const;
   [[nodiscard]] NodeId find_owner_node(VolumeId volume) const;
+
+  [[nodiscard]] const SplitTree& get_splits() const { return splits_; }
+  // Whether `volume` has had fewer splits than its keyspace asks for.
+  [[nodiscard]] bool is_split_pending(VolumeId volume) const;
+  // In ascending order. The initial ones may not be created yet.
+  [[nodiscard]] std::vector<VolumeId> list_keyspace_volumes(const wire::KeyspaceInfo& keyspace) const;
+  // Before the splits that created the volumes above `last_volume`.
+  [[nodiscard]] wire::KeyShare get_key_share(VolumeId volume, VolumeId last_volume = kMaxVolumeId) const;
+  // Of the volumes that descend from the same initial one as `volume`, the one whose share has `cell_key`.
+  [[nodiscard]] VolumeId find_related_volume(VolumeId volume, std::string_view cell_key) const;
+  // Above the ids of all keyspaces' volumes, created or not.
+  [[nodiscard]] VolumeId get_next_volume_id() const;
 
   // The site that owns `volume` while both are healthy.
   [[nodiscard]] SiteId get_home_site(VolumeId volume) const;
@@ -97,7 +112,13 @@ class ClusterMap {
   RowTable<wire::VolumeInfo> volumes_;
   RowTable<wire::VolumeInfo, kFirstCommitLogId> commit_logs_;
   std::deque<wire::Event> events_;
+  SplitTree splits_;
 };
+
+// The number of volumes that the keyspace has once its splits have finished.
+inline uint32_t get_target_volume_count(const wire::KeyspaceInfo& keyspace) {
+  return keyspace.volume_count() << keyspace.split_count();
+}
 
 // Returns null if `disk` is not in the write set.
 const wire::Member* find_member(const wire::VolumeConfig& config, DiskId disk);

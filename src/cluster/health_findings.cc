@@ -164,7 +164,7 @@ void add_service_findings(const ClusterMap& map, const StatusEvidence& evidence,
                       [&](const auto& volume) { return map.get_volume(volume.id()).size() == size; });
   };
   constexpr const char* kLargeVolumeAction =
-      "Spread their records over more tags, delete some, or use larger disks.";
+      "Run `twinstore keyspace split`. If one tag holds their records, use more tags, delete some, or use larger disks.";
   add_name_finding(status, "VOLUMES_FULL", v1::HEALTH_CRITICAL,
                    "Volumes that are too large, and take only reads and deletions", kLargeVolumeAction,
                    list_volumes_of_size(wire::VOLUME_SIZE_FULL));
@@ -514,6 +514,15 @@ void add_backup_findings(const ClusterMap& map, const StatusEvidence& evidence,
                    damaged_names);
 }
 
+void add_split_finding(const ClusterMap& map, v1::GetStatusResponse& status) {
+  add_name_finding(status, "KEYSPACES_SPLITTING", v1::HEALTH_OK, "Keyspaces with volumes that have yet to split",
+                   "None. A volume splits when its copies are in sync and their disks have room.",
+                   list_names(map.get_settings().keyspaces(), [&](const wire::KeyspaceInfo& keyspace) {
+                     return keyspace.split_count() > 0 &&
+                            map.list_keyspace_volumes(keyspace).size() < get_target_volume_count(keyspace);
+                   }));
+}
+
 }  // namespace
 
 std::string summarize_names(const std::vector<std::string>& names) {
@@ -548,7 +557,7 @@ void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
                 "Leave every node running. Stop all controllers but one, and run `twinstore controller "
                 "recover` on that one.");
   }
-  size_t expected_volume_count = 0;
+  size_t expected_volume_count = map.get_splits().get_child_count();
   for (const auto& keyspace : map.get_settings().keyspaces())
     expected_volume_count += keyspace.volume_count();
   if (map.get_commit_logs().empty() || map.get_volumes().size() < expected_volume_count) {
@@ -556,6 +565,7 @@ void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
                 "The cluster map, the commit logs or some volumes do not exist yet",
                 "Start every controller and node.");
   }
+  add_split_finding(map, status);
   add_service_findings(map, evidence, status);
   add_controller_findings(map, evidence, status);
   add_commit_log_findings(evidence, status);

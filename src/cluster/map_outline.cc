@@ -65,6 +65,7 @@ wire::MapUpdate make_map_outline(const ClusterMap& map) {
     row.set_id(id);
     row.set_home_node(volume.home_node());
     row.set_activated_epoch(volume.activated_epoch());
+    if (volume.has_origin()) *row.mutable_origin() = volume.origin();
     if (volume.has_lost_period()) *row.mutable_lost_period() = volume.lost_period();
     for (const wire::VolumeConfig* config : list_discarding_configs(volume)) {
       wire::VolumeConfig& summary = *row.add_history();

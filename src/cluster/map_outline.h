@@ -2,10 +2,10 @@
 
 #include "cluster/cluster_map.h"
 
-// A map outline is what operators have made of the cluster: its nodes, disks, settings and volume ids, and
-// the event of their latest action. It also has each volume's activated epoch, last scrub, lost period and
-// first absent versions. A disk whose earlier data a volume waits for appears with that data. Nodes persist
-// the outline, so that it outlives the controllers.
+// A map outline is what operators have made of the cluster: its nodes, disks, settings, volume ids and
+// splits, and the event of their latest action. It also has each volume's activated epoch, last scrub, lost
+// period and first absent versions. A disk whose earlier data a volume waits for appears with that data.
+// Nodes persist the outline, so that it outlives the controllers.
 namespace twinstore {
 
 wire::MapUpdate make_map_outline(const ClusterMap& map);

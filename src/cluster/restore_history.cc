@@ -38,14 +38,15 @@ ClusterIdentity get_cluster_identity(const wire::ClusterSettings& settings) {
   return {settings.cluster_id(), settings.creation_micros()};
 }
 
-v1::ListRestoresResponse list_restores(const wire::ClusterSettings& settings) {
+v1::ListRestoresResponse list_restores(const ClusterMap& map) {
+  const wire::ClusterSettings& settings = map.get_settings();
   v1::ListRestoresResponse response;
   *response.mutable_restores() = settings.restores();
   response.set_creation_micros(settings.creation_micros());
   for (const wire::KeyspaceInfo& keyspace : settings.keyspaces()) {
     v1::ListRestoresResponse::Keyspace& entry = *response.add_keyspaces();
     entry.set_name(keyspace.name());
-    entry.set_volume_count(keyspace.volume_count());
+    entry.set_volume_count(map.list_keyspace_volumes(keyspace).size());
   }
   return response;
 }

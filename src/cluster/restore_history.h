@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "cluster/cluster_map.h"
 #include "cluster/restore_identity.h"
 #include "common/ids.h"
 #include "common/key_range.h"
@@ -16,7 +17,7 @@ namespace twinstore {
 using RestoreList = google::protobuf::RepeatedPtrField<v1::Restore>;
 
 ClusterIdentity get_cluster_identity(const wire::ClusterSettings& settings);
-v1::ListRestoresResponse list_restores(const wire::ClusterSettings& settings);
+v1::ListRestoresResponse list_restores(const ClusterMap& map);
 
 struct RestoreEntry {
   v1::Restore restore;

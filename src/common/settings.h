@@ -22,6 +22,8 @@ struct Settings {
   // A transaction's outcome is kept at least this long. The default outlasts a weekend of four days.
   Duration outcome_retention = std::chrono::days(5);
   bool is_read_log_required = false;
+  // Whether a keyspace doubles its volumes when they grow large.
+  bool splits_large_volumes = true;
 };
 
 // The text of each value, by the setting's name.

@@ -15,6 +15,7 @@
 #include "controller/loss_changes.h"
 #include "controller/restore_changes.h"
 #include "controller/space_ledger.h"
+#include "controller/split_planner.h"
 #include "controller/token_changes.h"
 #include "controller/volume_creation.h"
 
@@ -130,11 +131,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
     return make_error(ErrorCode::kFailedPrecondition, "the cluster has {} keyspaces, its limit",
                       kMaxKeyspaceCount);
   }
-  VolumeId first_volume = 1;
-  for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces()) {
-    first_volume = std::max(first_volume, keyspace.first_volume() + keyspace.volume_count());
-  }
-  const uint32_t available_count = kMaxVolumeId + 1 - first_volume;
+  const uint32_t available_count = count_available_volume_ids(map.get_settings());
   if (request.volume_count() == 0 || request.volume_count() > available_count) {
     return make_error(ErrorCode::kInvalidArgument, "volume_count is {}; expected 1 to {}",
                       request.volume_count(), available_count);
@@ -144,7 +141,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
       .description = fmt::format("Add keyspace {} with {} volumes", request.name(), request.volume_count())};
   wire::KeyspaceInfo& row = *(*change.update.mutable_settings() = map.get_settings()).add_keyspaces();
   row.set_name(request.name());
-  row.set_first_volume(first_volume);
+  row.set_first_volume(map.get_next_volume_id());
   row.set_volume_count(request.volume_count());
   if (!request.home_site().empty()) {
     const Result<SiteId> site = find_site(map, request.home_site());
@@ -204,7 +201,8 @@ Result<AdminChange> plan_call(const ClusterMap& map, const ClusterView& view, co
 Result<AdminChange> plan_admin_change(const ClusterMap& map, const ClusterView& view,
                                       const wire::AdminCall& call) {
   if (const wire::DiskInfo* disk = find_disk_without_inventory(map);
-      disk != nullptr && (call.method() == "AddKeyspace" || call.method() == "AddDisks")) {
+      disk != nullptr &&
+      (call.method() == "AddKeyspace" || call.method() == "SplitKeyspace" || call.method() == "AddDisks")) {
     return make_error(
         ErrorCode::kFailedPrecondition,
         "refused: disk {} has not reported since `controller recover`, and its node may know of "
@@ -221,6 +219,7 @@ Result<AdminChange> plan_admin_change(const ClusterMap& map, const ClusterView& 
   if (call.method() == "AuditTransfer") return plan_call<v1::AuditTransferRequest>(map, view, call);
   if (call.method() == "AddKeyspace") return plan_call<v1::AddKeyspaceRequest>(map, view, call);
   if (call.method() == "SetRepairPriority") return plan_call<v1::SetRepairPriorityRequest>(map, view, call);
+  if (call.method() == "SplitKeyspace") return plan_call<v1::SplitKeyspaceRequest>(map, view, call);
   if (call.method() == "AddDisks") return plan_call<v1::AddDisksRequest>(map, view, call);
   if (call.method() == "RemoveDisks") return plan_call<v1::RemoveDisksRequest>(map, view, call);
   if (call.method() == "ReplaceDisk") return plan_call<v1::ReplaceDiskRequest>(map, view, call);

@@ -327,6 +327,7 @@ void Controller::decide() {
   if (plan.should_checkpoint) next_checkpoint_time_ = now + kCheckpointInterval;
   if (plan.may_rebalance) next_rebalance_time_ = now + kRebalanceInterval;
   wire::MapUpdate update = plan_revision(get_map(), view, collect_volume_reports(), plan);
+  if (is_routine_due) split_planner_.add_changes(get_map(), view, settings_.get_settings(), now, update);
   add_timestamp_sample_if_due(update, now);
   raise_timestamp_floor(update, now);
   settings_planner_.add_changes(get_map(), reports_, calm_time >= kCreationDelay, now, update);

@@ -21,6 +21,7 @@
 #include "controller/report_table.h"
 #include "controller/revision_planner.h"
 #include "controller/settings_planner.h"
+#include "controller/split_planner.h"
 
 namespace twinstore {
 
@@ -132,6 +133,7 @@ class Controller : public PeerHandler {
   FailureDetector detector_;
   ControllerPeers peers_;
   ControllerPlanner controller_planner_;
+  SplitPlanner split_planner_;
   IncidentRecorder incidents_;
 
   // No decision is made before this time, while reports catch up after a start or a pause.

@@ -132,6 +132,19 @@ void merge_volume_states(const ClusterMap& map, const wire::MapUpdate& outline,
   }
 }
 
+// The disks whose inventories the map already has may hold a copy from before a split, which they now fork.
+void inherit_copies(const ClusterMap& map, const wire::MapUpdate& update, wire::VolumeInfo& row) {
+  const VolumeId parent_id = row.origin().parent();
+  const wire::VolumeInfo& parent =
+      map.find_volume(parent_id) != nullptr
+          ? map.get_volume(parent_id)
+          : *std::ranges::find(update.volumes(), parent_id, &wire::VolumeInfo::id);
+  for (const DiskId disk : get_copy_disks(parent)) {
+    if (disk != row.config().owner()) row.add_stale()->set_disk(disk);
+  }
+  row.mutable_origin()->set_revision(map.get_revision() + 1);
+}
+
 // A volume's configurations are all lost, and the inventories will show its copies. Until then its only
 // member is a disk that every volume awaits anyway.
 void merge_volumes(const ClusterMap& map, const wire::MapUpdate& outline, Revision recovery_revision,
@@ -148,6 +161,7 @@ void merge_volumes(const ClusterMap& map, const wire::MapUpdate& outline, Revisi
     // The volume may have had writes, so an empty copy is no evidence.
     row.set_activated_epoch(std::max<Epoch>(row.activated_epoch(), 1));
     *row.mutable_config() = make_single_member_config(map, disk, recovery_revision + kMinGenerationGap);
+    if (row.has_origin()) inherit_copies(map, update, row);
   }
 }
 

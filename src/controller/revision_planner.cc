@@ -1,7 +1,6 @@
 #include "controller/revision_planner.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "cluster/health_findings.h"
 #include "cluster/outvoted_copy.h"
@@ -208,8 +207,7 @@ std::vector<VolumeId> list_deferred_failbacks(const ClusterMap& map, const Clust
            });
   };
   for (const wire::KeyspaceInfo& keyspace : settings.keyspaces()) {
-    std::vector<VolumeId> ids(keyspace.volume_count());
-    std::iota(ids.begin(), ids.end(), keyspace.first_volume());
+    std::vector<VolumeId> ids = map.list_keyspace_volumes(keyspace);
     std::erase_if(ids, [&](VolumeId id) { return map.get_home_site(id) == settings.winner_site(); });
     if (4 * std::ranges::count_if(ids, is_copying) > std::ssize(ids))
       volumes.insert(volumes.end(), ids.begin(), ids.end());

@@ -10,6 +10,11 @@ namespace {
 // Fractions of a disk. Above the second, a stale copy could not be replaced beside its successor.
 constexpr double kLargeFraction = 0.25;
 constexpr double kMaxFraction = 0.5;
+// With some 20 copies, a disk can be balanced and is rebuilt from many others. A smaller volume than the
+// minimum is quickly copied anyway, so only a large one is split on a small disk.
+constexpr double kSplitFraction = 0.05;
+constexpr uint64_t kMinSplitBytes = uint64_t{1} << 30;
+static_assert(kSplitFraction < kLargeFraction && kLargeFraction < kMaxFraction);
 // Below kFullFraction, at which all volumes of the disk would refuse writes.
 constexpr double kMaxLogFraction = 0.92;
 // A state lasts until its threshold is undercut by this much.
@@ -23,6 +28,14 @@ const wire::DiskReport* find_report(const ClusterView& view, const wire::Member&
 uint64_t get_reported_bytes(const wire::DiskReport& report, VolumeId volume) {
   const auto found = std::ranges::find(report.large_volumes(), volume, &wire::VolumeBytes::volume);
   return found == report.large_volumes().end() ? 0 : found->bytes();
+}
+
+// Large volumes are in every report.
+std::optional<uint64_t> find_measured_bytes(const wire::DiskReport& report, VolumeId volume) {
+  if (const uint64_t bytes = get_reported_bytes(report, volume); bytes != 0) return bytes;
+  const auto& volumes = report.usage().volumes();
+  const auto found = std::ranges::lower_bound(volumes, volume, {}, &wire::VolumeBytes::volume);
+  return found != volumes.end() && found->volume() == volume ? std::optional(found->bytes()) : std::nullopt;
 }
 
 double get_fraction(const wire::DiskReport& report, uint64_t bytes) {
@@ -49,6 +62,24 @@ uint64_t get_large_volume_bytes(const ClusterView& view, const wire::VolumeInfo&
       bytes = std::max(bytes, get_reported_bytes(*report, volume.id()));
   }
   return bytes;
+}
+
+std::optional<uint64_t> find_volume_bytes(const ClusterView& view, const wire::VolumeInfo& volume) {
+  std::optional<uint64_t> bytes;
+  for (const wire::Member& member : volume.config().members()) {
+    if (const wire::DiskReport* report = find_report(view, member))
+      bytes = std::max(bytes, find_measured_bytes(*report, volume.id()));
+  }
+  return bytes;
+}
+
+bool exceeds_split_size(const ClusterView& view, const wire::VolumeInfo& volume) {
+  return std::ranges::any_of(volume.config().members(), [&](const wire::Member& member) {
+    const wire::DiskReport* report = find_report(view, member);
+    if (report == nullptr) return false;
+    const uint64_t bytes = find_measured_bytes(*report, volume.id()).value_or(0);
+    return get_fraction(*report, bytes) > (bytes >= kMinSplitBytes ? kSplitFraction : kLargeFraction);
+  });
 }
 
 wire::VolumeSize assess_volume_size(const ClusterView& view, const wire::VolumeInfo& volume) {

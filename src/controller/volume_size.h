@@ -11,6 +11,12 @@ namespace twinstore {
 // member does not count, because it may hold two generations.
 uint64_t get_large_volume_bytes(const ClusterView& view, const wire::VolumeInfo& volume);
 
+// The same for a volume of any size, from the latest measurements. Empty if no in-sync member has sent one.
+std::optional<uint64_t> find_volume_bytes(const ClusterView& view, const wire::VolumeInfo& volume);
+
+// Whether the volume takes so much of a member's disk that it should be split.
+bool exceeds_split_size(const ClusterView& view, const wire::VolumeInfo& volume);
+
 // Unchanged while no in-sync member reports, unless the log of a log-only member is full.
 wire::VolumeSize assess_volume_size(const ClusterView& view, const wire::VolumeInfo& volume);
 

@@ -60,11 +60,15 @@ int64_t get_used_size(const std::string& path, const struct stat& attributes) {
   return attributes.st_size - (is_sparse ? get_hole_bytes(attributes) : 0);
 }
 
+bool is_counted_once(const std::string& path) {
+  return path.ends_with(kSparseFileExtension) || path.ends_with(".sst");
+}
+
 // Without the holes, and the share of one link.
 int64_t get_size_or_zero(const fs::path& path) {
   struct stat attributes{};
   if (::stat(path.c_str(), &attributes) != 0 || !S_ISREG(attributes.st_mode)) return 0;
-  const bool is_shared = path.native().ends_with(kSparseFileExtension) && attributes.st_nlink > 1;
+  const bool is_shared = is_counted_once(path) && attributes.st_nlink > 1;
   return get_used_size(path, attributes) / (is_shared ? static_cast<int64_t>(attributes.st_nlink) : 1);
 }
 
@@ -309,13 +313,16 @@ Result<> Disk::access_metadata(std::string_view verb, const std::string& path,
 }
 
 Result<> Disk::remove_file(const std::string& path) {
-  TWINSTORE_TRY_IO(access_metadata("remove", path, [&](std::error_code& error) {
-    const bool is_sparse = path.ends_with(kSparseFileExtension);
-    const auto lock = is_sparse ? std::unique_lock(link_mutex_) : std::unique_lock<std::mutex>();
-    const int64_t size = is_sparse && fs::hard_link_count(path, error) > 1 ? 0 : get_size_or_zero(path);
-    if (fs::remove(path, error)) used_bytes_ -= size;
-  }));
+  TWINSTORE_TRY_IO(
+      access_metadata("remove", path, [&](std::error_code& error) { unlink_file(path, error); }));
   return unsynced_writes_.remove_file(path);
+}
+
+void Disk::unlink_file(const std::string& path, std::error_code& error) {
+  const bool may_be_shared = is_counted_once(path);
+  const auto lock = may_be_shared ? std::unique_lock(link_mutex_) : std::unique_lock<std::mutex>();
+  const int64_t size = may_be_shared && fs::hard_link_count(path, error) > 1 ? 0 : get_size_or_zero(path);
+  if (fs::remove(path, error)) used_bytes_ -= size;
 }
 
 Result<> Disk::rename_file(const std::string& source, const std::string& target) {
@@ -329,11 +336,11 @@ Result<> Disk::rename_file(const std::string& source, const std::string& target)
 
 Result<> Disk::link_file(const std::string& source, const std::string& target) {
   return access_metadata("link", source, [&](std::error_code& error) {
-    const bool is_sparse = source.ends_with(kSparseFileExtension);
-    const auto lock = is_sparse ? std::unique_lock(link_mutex_) : std::unique_lock<std::mutex>();
+    const bool may_be_shared = is_counted_once(source);
+    const auto lock = may_be_shared ? std::unique_lock(link_mutex_) : std::unique_lock<std::mutex>();
     fs::create_hard_link(source, target, error);
     // Each name of another file counts, since removing either subtracts the size.
-    if (!error && !is_sparse) used_bytes_ += get_size_or_zero(target);
+    if (!error && !may_be_shared) used_bytes_ += get_size_or_zero(target);
   });
 }
 
@@ -380,10 +387,16 @@ Result<> Disk::create_directory(const fs::path& path) {
 }
 
 Result<> Disk::remove_directory(const std::string& path) {
-  const Result<uint64_t> size = measure_directory(path);
-  TWINSTORE_TRY_IO(size);
-  used_bytes_ -= static_cast<int64_t>(*size);
-  return access_metadata("remove", path, [&](std::error_code& error) { fs::remove_all(path, error); });
+  return access_metadata("remove", path, [&](std::error_code& error) {
+    if (!fs::exists(path, error)) return;
+    std::vector<std::string> files;
+    for (fs::recursive_directory_iterator entry(path, error); !error && entry != end(entry);
+         entry.increment(error)) {
+      if (entry->is_regular_file(error)) files.push_back(entry->path());
+    }
+    for (size_t index = 0; !error && index < files.size(); ++index) unlink_file(files[index], error);
+    if (!error) fs::remove_all(path, error);
+  });
 }
 
 Result<> Disk::sync_directory(const std::string& path) {

@@ -37,7 +37,7 @@ enum class FileAccess : uint8_t {
 };
 
 // Only files with this extension may have holes, and the blob files of disk format 2.
-// The hard links of one with this extension together count as one file in the used bytes.
+// The hard links of such a file, or of a table, together count as one file in the used bytes.
 inline constexpr std::string_view kSparseFileExtension = ".values";
 
 struct ByteRange {
@@ -148,6 +148,7 @@ class Disk {
   friend class DiskFile;
 
   Result<> check_pinned_directory() const;
+  void unlink_file(const std::string& path, std::error_code& error);
   Result<> access_metadata(std::string_view verb, const std::string& path,
                            absl::FunctionRef<void(std::error_code&)> operation);
 
@@ -157,7 +158,7 @@ class Disk {
   IoScheduler scheduler_;
   UnsyncedWrites unsynced_writes_;
   std::atomic<int64_t> used_bytes_ = 0;
-  // Held while the number of links to a sparse file changes.
+  // Held while the number of links to such a file changes.
   std::mutex link_mutex_;
   // The inode is 0 while no directory is pinned.
   std::atomic<uint64_t> pinned_device_ = 0;

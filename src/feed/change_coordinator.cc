@@ -57,7 +57,8 @@ bool may_be_isolated(const NodeContext& context) {
 
 void ChangeCoordinator::read_changes(RequestContext request, v1::ReadChangesRequest body,
                                      Completion<v1::ReadChangesResponse> done) {
-  Result<ChangePosition> position = ChangePosition::parse_request(context_.map, body);
+  Result<ChangePosition> position =
+      ChangePosition::parse_request(context_.map, body, context_.runtime.get_wall_micros());
   if (!position) return done(tl::unexpected(position.error()));
   if (pages_.size() >= kMaxPageCount) {
     return done(
@@ -128,6 +129,7 @@ void ChangeCoordinator::send_read(PageMap::iterator entry, size_t turn, Read rea
   request.set_index(cursor.last_read.index);
   request.set_nonce(cursor.nonce);
   request.set_delivered_timestamp(cursor.delivered_timestamp);
+  if (cursor.share.split_count() != 0) *request.mutable_share() = cursor.share;
   request.set_prefix(page.body.prefix());
   request.set_includes_outcomes(page.body.includes_outcomes());
   request.set_max_bytes(read.max_bytes);
@@ -154,6 +156,17 @@ void ChangeCoordinator::handle_reply(wire::ChangeReadReply& reply) {
   active->second.overdue_disks.erase(reply.call_id() % 256);
   if (reply.status() == wire::ChangeReadReply::STATUS_OK) {
     add_changes(page, turn, reply);
+  } else if (const ChangePosition::Cursor& cursor = page.get_cursor(turn);
+             !check_split_count(context_.map, cursor.volume, cursor.share.split_count())) {
+    TWINSTORE_PROBE("split.interrupt_feed_page");
+    if (page.is_opening()) {
+      Page stopped = std::move(pages_.extract(entry).mapped());
+      stopped.memory.resize(0);
+      return read_changes(stopped.request, std::move(stopped.body), std::move(stopped.done));
+    }
+    // The next page has a cursor for each of the two volumes.
+    page.reserved_bytes -= page.active_reads.extract(active).mapped().max_bytes;
+    page.has_more = true;
   } else if (reply.status() == wire::ChangeReadReply::STATUS_TOO_LARGE) {
     page.reserved_bytes -= std::exchange(active->second.max_bytes, reply.needed_bytes());
     page.waiting_reads.insert(page.active_reads.extract(active));
@@ -262,7 +275,7 @@ void ChangeCoordinator::finish_page(PageMap::iterator entry) {
     position.next_bytes = read.max_bytes;
     page.response.set_is_caught_up(false);
   }
-  position.add_new_volumes(context_.map, page.body);
+  position.add_new_volumes(context_.map, page.body, context_.runtime.get_wall_micros());
   position.limit_complete_version(page.body, context_.leases.get_map_confirmation());
   // An add's record has the highest version so far, so this keeps each key's changes in log order.
   auto& changes = *page.response.mutable_changes();

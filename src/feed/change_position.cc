@@ -16,6 +16,10 @@ constexpr uint32_t kTokenVersion = 1;
 // A token with this many more volumes than the cluster is parsed, to tell whether it is another cluster's.
 constexpr size_t kExtraVolumeCount = 512;
 
+// A token may have a new child before the child's takeover has made the commit logs apply the split (L16).
+// For this long, even a confirmed map without it does not show that the cluster has lost the volume.
+constexpr uint64_t kSplitPropagationSeconds = 60;
+
 // A token has four integers of up to 10 bytes and a nonce for each volume, and a few more, in base64.
 size_t get_max_token_bytes(size_t volume_count) { return 256 + 59 * volume_count; }
 
@@ -40,20 +44,22 @@ std::vector<VolumeId> list_volumes(const ClusterMap& map, const v1::ReadChangesR
   const wire::KeyspaceInfo* tagged =
       find_key_tag(prefix) ? map.find_keyspace(get_keyspace_name(prefix)) : nullptr;
   if (tagged != nullptr && !request.includes_outcomes())
-    return {tagged->first_volume() + get_volume_index(prefix, tagged->volume_count())};
+    return {map.find_volume(tagged->first_volume()) != nullptr ? map.find_key_volume(prefix)
+                                                               : tagged->first_volume()};
   std::vector<VolumeId> volumes;
   for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces()) {
     if (!KeyRange::from_prefix(prefix).overlaps_keyspace(keyspace.name())) continue;
-    for (uint32_t index = 0; index < keyspace.volume_count(); ++index)
-      volumes.push_back(keyspace.first_volume() + index);
+    std::ranges::copy(map.list_keyspace_volumes(keyspace), std::back_inserter(volumes));
   }
+  std::ranges::sort(volumes);
   return volumes;
 }
 
 }  // namespace
 
 Result<ChangePosition> ChangePosition::parse_request(const ClusterMap& map,
-                                                     const v1::ReadChangesRequest& request) {
+                                                     const v1::ReadChangesRequest& request,
+                                                     uint64_t wall_micros) {
   const std::vector<VolumeId> volumes = list_volumes(map, request);
   if (request.prefix().size() > kMaxKeyBytes || volumes.empty()) {
     return make_map_error(
@@ -72,7 +78,8 @@ Result<ChangePosition> ChangePosition::parse_request(const ClusterMap& map,
     const size_t token_bytes = request.token().size();
     const bool is_too_long = token_bytes > get_max_token_bytes(kMaxVolumeId);
     size_t known_count = 0;
-    for (const wire::KeyspaceInfo& keyspace : settings.keyspaces()) known_count += keyspace.volume_count();
+    for (const wire::KeyspaceInfo& keyspace : settings.keyspaces())
+      known_count += get_target_volume_count(keyspace);
     if (!is_too_long && token_bytes > get_max_token_bytes(known_count + kExtraVolumeCount)) {
       return make_map_error(ErrorCode::kAborted,
                             "token has expired: its {} bytes are too many for the cluster's {} volumes; "
@@ -93,6 +100,9 @@ Result<ChangePosition> ChangePosition::parse_request(const ClusterMap& map,
       return make_error(ErrorCode::kInvalidArgument,
                         "token belongs to another cluster, prefix or includesOutcomes");
     if (std::cmp_greater(token.indexes_size(), volumes.size())) {
+      if (wall_micros / 1'000'000 - kSplitPropagationSeconds < token.split_seconds() &&
+          token.split_seconds() != 0)
+        return make_error(ErrorCode::kUnavailable, "token has a volume that this node's cluster map lacks");
       return make_map_error(ErrorCode::kAborted,
                             "token has expired: it has a keyspace that the cluster has lost; start a new "
                             "feed, and then scan the records");
@@ -101,6 +111,7 @@ Result<ChangePosition> ChangePosition::parse_request(const ClusterMap& map,
   position.start_version = token.start_version();
   position.next_cursor_index = token.next_volume_index();
   position.next_bytes = token.next_bytes();
+  position.split_seconds = token.split_seconds();
   position.initial_complete_version = token.complete_version();
   for (int index = 0; index < token.indexes_size(); ++index) {
     position.cursors.push_back(
@@ -111,7 +122,8 @@ Result<ChangePosition> ChangePosition::parse_request(const ClusterMap& map,
          token.delivered_timestamps().empty() ? 0 : token.delivered_timestamps(index)});
     if (token.nonces().empty()) unpack_nonce(position.cursors.back());
   }
-  position.add_new_volumes(map, request);
+  position.add_new_volumes(map, request, wall_micros);
+  for (Cursor& cursor : position.cursors) cursor.share = map.get_key_share(cursor.volume);
   return position;
 }
 
@@ -121,10 +133,19 @@ void ChangePosition::limit_complete_version(const v1::ReadChangesRequest& reques
     max_complete_version = std::max(initial_complete_version, map_confirmation);
 }
 
-void ChangePosition::add_new_volumes(const ClusterMap& map, const v1::ReadChangesRequest& request) {
+void ChangePosition::add_new_volumes(const ClusterMap& map, const v1::ReadChangesRequest& request,
+                                     uint64_t wall_micros) {
   const std::vector<VolumeId> volumes = list_volumes(map, request);
-  while (cursors.size() < volumes.size())
-    cursors.push_back({volumes[cursors.size()], {}, initial_complete_version});
+  while (cursors.size() < volumes.size()) {
+    const VolumeId volume = volumes[cursors.size()];
+    const VolumeId parent_volume = map.get_splits().get_parent(volume);
+    const auto parent = std::ranges::lower_bound(cursors, parent_volume, {}, &Cursor::volume);
+    const bool has_parent = parent != cursors.end() && parent->volume == parent_volume;
+    if (has_parent) split_seconds = wall_micros / 1'000'000;
+    Cursor cursor = has_parent ? *parent : Cursor{.closed_timestamp = initial_complete_version};
+    cursor.volume = volume;
+    cursors.push_back(std::move(cursor));
+  }
 }
 
 Timestamp ChangePosition::get_complete_version() const {
@@ -140,6 +161,7 @@ std::string ChangePosition::format_token() const {
   token.set_complete_version(get_complete_version());
   token.set_next_volume_index(next_cursor_index);
   token.set_next_bytes(next_bytes);
+  token.set_split_seconds(split_seconds);
   const bool has_delivered_timestamp = std::ranges::any_of(cursors, &Cursor::delivered_timestamp);
   for (const Cursor& cursor : cursors) {
     if (has_delivered_timestamp) token.add_delivered_timestamps(cursor.delivered_timestamp);

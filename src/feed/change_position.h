@@ -23,13 +23,17 @@ struct ChangePosition {
     uint32_t nonce = 0;
     // See wire::ChangeReadReply.
     Timestamp delivered_timestamp = 0;
+    // The keys that the cursor stands for. The token omits it.
+    wire::KeyShare share{};
   };
 
   // Validates `request`. Without a token, the cursors are at index 0.
-  static Result<ChangePosition> parse_request(const ClusterMap& map, const v1::ReadChangesRequest& request);
+  static Result<ChangePosition> parse_request(const ClusterMap& map, const v1::ReadChangesRequest& request,
+                                              uint64_t wall_micros = 0);
 
-  // A keyspace that is newer than the cursors is read from the start of its logs.
-  void add_new_volumes(const ClusterMap& map, const v1::ReadChangesRequest& request);
+  // A keyspace that is newer than the cursors is read from the start of its logs. A volume that was split off
+  // starts at its parent's position, which precedes the split (S7).
+  void add_new_volumes(const ClusterMap& map, const v1::ReadChangesRequest& request, uint64_t wall_micros);
 
   // A keyspace within the prefix that the map lacks may have commits above `map_confirmation`.
   void limit_complete_version(const v1::ReadChangesRequest& request, Timestamp map_confirmation);
@@ -47,6 +51,7 @@ struct ChangePosition {
   // See wire::ChangePosition.
   size_t next_cursor_index = 0;
   size_t next_bytes = 0;
+  uint64_t split_seconds = 0;
 };
 
 }  // namespace twinstore

@@ -1,5 +1,6 @@
 #include "feed/change_reply_builder.h"
 
+#include "cluster/key_share.h"
 #include "common/keys.h"
 #include "common/stored_message.h"
 #include "replication/entry_body.h"
@@ -36,6 +37,7 @@ void ChangeReplyBuilder::DecodedEntry::add_changes(const wire::Commit& commit, c
     const bool is_concurrent_add =
         !is_outcome && mutations[index].is_add() && !commit.sums(sum_index++).is_only_add();
     if (is_outcome ? !read.includes_outcomes() : !write.key.starts_with(read.prefix())) continue;
+    if (!contains_cell(read.share(), write.key)) continue;
     may_be_superseded.push_back(is_concurrent_add);
     v1::Change& change = *part.add_changes();
     *change.mutable_record() = decode_record(make_cell(write.version, write.value));

@@ -100,9 +100,9 @@ v1::GetRoutesResponse list_owners(const ClusterMap& map) {
   for (const auto& keyspace : map.get_settings().keyspaces()) {
     auto* entry = routes.add_keyspaces();
     entry->set_name(keyspace.name());
-    for (uint32_t index = 0; index < keyspace.volume_count(); ++index) {
-      entry->add_owners(node_indexes.at(map.find_owner_node(keyspace.first_volume() + index)));
-    }
+    // A volume that has yet to be split has several indexes.
+    for (uint32_t index = 0; index < get_target_volume_count(keyspace); ++index)
+      entry->add_owners(node_indexes.at(map.find_owner_node(map.find_hash_volume(keyspace, index))));
   }
   return routes;
 }
@@ -536,8 +536,7 @@ Result<> ApiService::handle_list_restores(RpcCall& call, RpcCall::Message& /*mes
   backend_.confirm_map(
       call.context, lifetime_.bind([this, call = call.shared_from_this()](const Result<>& confirmed) {
         if (!confirmed) return call->send_error(confirmed.error());
-        call->send_message(
-            std::make_shared<v1::ListRestoresResponse>(list_restores(backend_.get_map().get_settings())));
+        call->send_message(std::make_shared<v1::ListRestoresResponse>(list_restores(backend_.get_map())));
       }));
   return {};
 }

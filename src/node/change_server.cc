@@ -24,11 +24,30 @@ bool is_surplus_copy(const ClusterMap& map, const wire::ChangeRead& read) {
          std::ranges::count(volume->stale(), read.disk(), &wire::StaleCopy::disk) > 0;
 }
 
+// A reader with one cursor for both volumes of a split must not pass the split in either's log (S7).
+bool has_current_share(const ClusterMap& map, const wire::ChangeRead& read) {
+  return read.share().split_count() == map.get_splits().get_split_count(read.volume());
+}
+
+// The volume in whose log the replica's disk has the first entry of `run`, if any does. A fork copies only
+// the unapplied entries, so the earlier ones are in an ancestor's log.
+VolumeId find_log_volume(const ClusterMap& map, const Replica& replica, const LogRun& run) {
+  const auto has_first_entry = [&](const LogRun& stored) {
+    return stored.epoch == run.epoch && stored.first <= run.first && run.first <= stored.last;
+  };
+  VolumeId volume = replica.get_volume();
+  while (run.epoch < map.get_volume(volume).origin().epoch() &&
+         std::ranges::none_of(replica.get_disk().store.get_runs(volume), has_first_entry))
+    volume = map.get_splits().get_parent(volume);
+  return volume;
+}
+
 }  // namespace
 
 void ChangeServer::handle_read(NodeId sender, const wire::ChangeRead& read) {
   HostedVolume* copy = volumes_.find_copy(read.volume(), read.disk());
-  if (copy == nullptr) return send_status(sender, read, wire::ChangeReadReply::STATUS_NOT_READY);
+  if (copy == nullptr || !has_current_share(context_.map, read))
+    return send_status(sender, read, wire::ChangeReadReply::STATUS_NOT_READY);
   if (copy->is_serving()) close_timestamp_if_due(read.volume(), *copy);
   const Replica& replica = copy->get_replication().get_replica();
   const LogPosition applied = replica.get_applied();
@@ -81,6 +100,8 @@ void ChangeServer::read_entries(NodeId sender, const std::shared_ptr<ChangeReply
   const LogIndex last = replica.get_applied().index;
   const uint32_t nonce = get_nonce_at(replica.get_lineage(), first);
   auto add_entries = [=, this](const std::vector<LogEntry>& entries) {
+    if (!has_current_share(context_.map, builder->get_read()))
+      return send_status(sender, builder->get_read(), wire::ChangeReadReply::STATUS_NOT_READY);
     builder->add_entries(entries, nonce);
     const bool has_unread_entries = builder->get_next_index() <= last;
     if (builder->has_unresolved_changes() && !entries.empty() && has_unread_entries)
@@ -109,7 +130,7 @@ void ChangeServer::read_entries(NodeId sender, const std::shared_ptr<ChangeReply
       clip_run(replica.get_lineage(), {get_epoch_at(replica.get_lineage(), first), first, last});
   if (!run) return add_entries({});
   replica.get_disk().store.read_partial_log(
-      read.volume(), *run,
+      find_log_volume(context_.map, replica, *run), *run,
       builder->has_unresolved_changes() ? kMaxLogReadBytes
                                         : std::min<size_t>(read.max_bytes(), kMaxLogReadBytes),
       static_cast<WorkClass>(read.priority()), std::not_fn(&ValueSpan::is_staging),

@@ -221,6 +221,7 @@ void DiskSet::fill_report(wire::NodeReport& report) const {
     disk.set_used_bytes(health.used_bytes);
     disk.set_capacity_bytes(health.capacity_bytes);
     add_volume_bytes(health.large_volumes, *disk.mutable_large_volumes());
+    disk.set_is_migrating(health.is_migrating);
     disk.set_quarantined_bytes(health.quarantined_bytes);
     disk.set_index_cache_bytes(health.index_cache_bytes);
     disk.set_node_cache_bytes(health.node_cache_bytes);

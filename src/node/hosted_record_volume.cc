@@ -6,6 +6,16 @@
 #include "transaction/copy_read_server.h"
 
 namespace twinstore {
+namespace {
+
+bool is_planned_before_split(const ClusterMap& map, const wire::PeerMessage& message) {
+  const auto is_outdated = [&](const auto& request) {
+    return request.split_count() != map.get_splits().get_split_count(request.volume());
+  };
+  return message.has_lock() ? is_outdated(message.lock()) : message.has_read() && is_outdated(message.read());
+}
+
+}  // namespace
 
 void HostedRecordVolume::apply_map() {
   const VolumeId volume = get_replication().get_replica().get_volume();
@@ -27,6 +37,11 @@ void HostedRecordVolume::apply_map() {
     unreleased_commits_ = std::move(commits);
     take_over_if_ready();
   }));
+}
+
+void HostedRecordVolume::suspend_replication() {
+  read_only_owner_.reset();
+  get_replication().suspend();
 }
 
 void HostedRecordVolume::handle_ownership(Mirror* mirror) {
@@ -80,6 +95,22 @@ void HostedRecordVolume::report_exclusion(wire::NodeReport& report) {
   disk->add_excluding_volumes(owner_->get_context().volume);
 }
 
+bool HostedRecordVolume::has_split_work() const {
+  if (!owner_) return false;
+  const VolumeId volume = owner_->get_context().volume;
+  return owner_->has_foreign_cells() || get_node().map.get_volume(volume).has_foreign_cells() ||
+         get_node().map.is_split_pending(volume);
+}
+
+void HostedRecordVolume::report_split_state(wire::NodeReport& report) const {
+  if (!has_split_work() || owner_->has_foreign_cells() || is_suspended()) return;
+  const auto disk = std::ranges::find(*report.mutable_disks(), get_disk(), &wire::DiskReport::id);
+  TWINSTORE_CHECK(disk != report.mutable_disks()->end());
+  const VolumeId volume = owner_->get_context().volume;
+  if (get_node().map.get_volume(volume).has_foreign_cells()) disk->add_purged_volumes(volume);
+  if (get_node().map.is_split_pending(volume) && owner_->can_be_split()) disk->add_splittable_volumes(volume);
+}
+
 bool HostedRecordVolume::try_fill_gap(const GapEnd& end) {
   if (!unreleased_commits_) return false;
   if (!gap_filler_) {
@@ -102,6 +133,11 @@ std::optional<uint64_t> HostedRecordVolume::find_max_affected_version(uint64_t v
 
 bool HostedRecordVolume::try_handle_message(NodeId sender, wire::PeerMessage& message) {
   if (is_suspended()) return false;
+  // It may have keys of the other volume. Its sender divides the request again once it has this map (S4).
+  if (is_planned_before_split(get_node().map, message)) {
+    TWINSTORE_PROBE("split.ignore_outdated_request");
+    return true;
+  }
   if (message.has_pending_writes_reply()) {
     if (read_only_owner_) read_only_owner_->handle_reply(*message.mutable_pending_writes_reply());
     return true;

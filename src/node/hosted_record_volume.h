@@ -37,12 +37,17 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   [[nodiscard]] bool is_serving() const override { return owner_ && owner_->is_open() && !is_suspended(); }
   [[nodiscard]] bool is_stalled() const override { return owner_ && owner_->is_stalled(); }
   void apply_map() override;
+  // Until the next apply_map(), it takes no entry and serves nothing but its snapshots and its log.
+  void suspend_replication();
   void handle_ack(const wire::AppendAck& ack) override;
   void tick() override;
 
   [[nodiscard]] uint32_t get_blocked_count() const { return owner_ ? owner_->get_blocked_count() : 0; }
   // Adds this volume to its disk's `excluding_volumes`, if it is one. Call in the order of the volumes.
   void report_exclusion(wire::NodeReport& report);
+  // Whether it is an owner with foreign cells, or with something to tell the planner of splits.
+  [[nodiscard]] bool has_split_work() const;
+  void report_split_state(wire::NodeReport& report) const;
   // Null unless it serves, or reads before its takeover.
   [[nodiscard]] OwnerContext* find_owner_context();
   // Reads a snapshot; any copy that has it may answer.

@@ -162,8 +162,8 @@ Result<> SpaceGuard::check_map(const v1::CommitRequest& request) const {
     if (volume == nullptr || mutation.has_delete_()) continue;
     if (volume->size() == wire::VOLUME_SIZE_FULL) {
       return make_refusal(
-          fmt::format("volume {}, which holds the key {:?}, is too large for its disks; delete records or "
-                      "spread them over more tags",
+          fmt::format("volume {}, which holds the key {:?}, is too large for its disks; split its keyspace, "
+                      "spread the records over more tags, or delete some",
                       volume->id(), mutation.key()));
     }
     if (volume->size() == wire::VOLUME_SIZE_LOG_FULL) {

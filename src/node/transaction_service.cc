@@ -141,6 +141,7 @@ class CommitCall : public std::enable_shared_from_this<CommitCall> {
 
  private:
   void run_request() {
+    split_revision_ = backend_.map.get_splits().get_revision();
     backend_.commit(context_, request_, options_,
                     [self = shared_from_this()](Result<v1::CommitResponse> result, bool is_stored) {
                       if (!is_stored) return self->handle_result(std::move(result));
@@ -150,6 +151,10 @@ class CommitCall : public std::enable_shared_from_this<CommitCall> {
   }
 
   void handle_result(Result<v1::CommitResponse> result) {
+    // Nothing was applied, perhaps because a split has moved some keys to another volume.
+    if (!result && result.error().code == ErrorCode::kUnavailable &&
+        split_revision_ != backend_.map.get_splits().get_revision())
+      return run_request();
     if (result || result.error().code != ErrorCode::kFailedPrecondition) return done_(std::move(result));
     // A restore's refusal can arrive before the vote that has a stored outcome.
     permission_ = tl::unexpected(result.error());
@@ -203,6 +208,8 @@ class CommitCall : public std::enable_shared_from_this<CommitCall> {
   const Completion<v1::CommitResponse> done_;
   CommitOptions options_;
   int pass_count_ = 0;
+  // When the request last ran.
+  Revision split_revision_ = 0;
   // An owner has a commit, which may be of this call, so "nothing applied" cannot be promised.
   bool may_have_committed_ = false;
 };

@@ -4,6 +4,7 @@
 
 #include "cluster/outvoted_copy.h"
 #include "common/check.h"
+#include "common/stored_message.h"
 #include "replication/write_set.h"
 #include "scan/snapshot_retention.h"
 
@@ -29,7 +30,7 @@ bool has_lasting_work(HostedVolume& copy) {
   const ReplicatedVolume& replication = copy.get_replication();
   if (!replication.is_owner()) return !replication.is_in_sync();
   return is_commit_log(get_volume(copy)) || !copy.is_serving() || replication.make_report() ||
-         count_blocked_transactions(copy) > 0;
+         count_blocked_transactions(copy) > 0 || as_record_volume(get_volume(copy), &copy)->has_split_work();
 }
 
 wire::DiskInventory::Copy make_inventory_entry(HostedVolume& copy) {
@@ -104,6 +105,7 @@ void VolumeHost::remove_copy(VolumeId volume, DiskId disk) {
   auto& copies = copies_.at(volume);
   auto* const copy = std::ranges::find(copies, disk, &HostedVolume::get_disk);
   ticks_.remove(**copy);
+  forks_.remove_copy(volume, disk);
   copies.erase(copy);
   if (copies.empty()) copies_.erase(volume);
   all_copies_.erase({volume, disk});
@@ -129,6 +131,7 @@ bool VolumeHost::has_confirmed_copy(VolumeId volume, Time min_evidence_time) con
 }
 
 bool VolumeHost::try_delete_copy(VolumeId volume, DiskId disk) {
+  if (forks_.is_waiting(volume, disk)) return false;
   const wire::DiskInfo& row = context_.map.get_disk(disk);
   const Time now = context_.runtime.now();
   const auto [entry, is_new] =
@@ -151,6 +154,12 @@ bool VolumeHost::try_delete_copy(VolumeId volume, DiskId disk) {
 
 bool VolumeHost::apply_map(const wire::MapUpdate& update) {
   bool has_lost_ownership = false;
+  if (const Revision revision = context_.map.get_splits().get_revision();
+      std::exchange(split_revision_, revision) != revision) {
+    for (const auto& [log, row] : context_.map.get_commit_logs()) {
+      if (CommitCoordinator* coordinator = find_coordinator(log)) coordinator->get_log().follow_splits();
+    }
+  }
   for (const wire::VolumeInfo& volume : update.volumes()) {
     apply_volume(volume.id());
     // The history also covers an owner whose disk has failed and whose copy is gone.
@@ -182,10 +191,12 @@ void VolumeHost::apply_volume(VolumeId volume) {
     if (context_.map.get_disk(disk).inventory_revision() == 0) continue;
     if (const auto stored = stored_volumes.extract(volume)) add_copy(disks_.at(disk), stored.mapped());
   }
+  if (const VolumeId parent = context_.map.get_splits().get_parent(volume)) start_forks(parent);
+  start_forks(volume);
   const std::set<DiskId> copy_disks = get_copy_disks(context_.map.get_volume(volume));
   for (const DiskId id : copy_disks) {
     const auto disk = disks_.find(id);
-    if (disk == disks_.end() || find_copy(volume, id) != nullptr) continue;
+    if (disk == disks_.end() || find_copy(volume, id) != nullptr || forks_.is_waiting(volume, id)) continue;
     if (unknown_volumes_[id].erase(volume) > 0) disk->second.store.remove_volume(volume);
     add_copy(disk->second, {.id = volume});
   }
@@ -197,10 +208,54 @@ void VolumeHost::apply_volume(VolumeId volume) {
     } else if (try_delete_copy(volume, copy.get_disk())) {
       continue;
     }
+    if (forks_.is_forking(volume, copy.get_disk())) continue;
     copy.apply_map();
     ticks_.activate(copy, context_.runtime.now());
     if (copy.get_replication().is_owner() && !copy.is_serving()) new_owners_.insert(volume);
   }
+}
+
+wire::Lineage VolumeHost::find_stored_lineage(VolumeId volume, DiskId disk) {
+  if (HostedVolume* copy = find_copy(volume, disk))
+    return copy->get_replication().get_replica().get_lineage();
+  const auto stored = unknown_volumes_[disk].find(volume);
+  return parse_stored<wire::Lineage>(stored == unknown_volumes_[disk].end() ? "" : stored->second.metadata);
+}
+
+void VolumeHost::start_forks(VolumeId volume) {
+  if (context_.map.get_splits().get_children(volume).empty()) return;
+  for (const auto& [disk, local_disk] : disks_) {
+    HostedRecordVolume* copy = as_record_volume(volume, find_copy(volume, disk));
+    if (copy == nullptr) continue;
+    Replica& replica = copy->get_replication().get_replica();
+    for (const VolumeId child : forks_.take_new_children(replica)) {
+      if (!needs_fork(replica, context_.map.get_volume(child).origin(), find_stored_lineage(child, disk)))
+        continue;
+      if (find_copy(child, disk) != nullptr) remove_copy(child, disk);
+      unknown_volumes_[disk].erase(child);
+      copy->suspend_replication();
+      forks_.add_fork(replica, child);
+    }
+  }
+}
+
+void VolumeHost::finish_fork(VolumeId parent, DiskId disk, const StoredVolume& child) {
+  add_copy(disks_.at(disk), child);
+  const Time now = context_.runtime.now();
+  unlisted_copies_[{child.id, disk}] = {now, now};
+  // The tick starts to load the unapplied entries, which an owner needs.
+  find_copy(child.id, disk)->tick();
+  apply_volume(parent);
+  // Those that needed no fork may have waited for this one.
+  for (std::vector<VolumeId> volumes{child.id}; !volumes.empty();) {
+    const VolumeId volume = volumes.back();
+    volumes.pop_back();
+    apply_volume(volume);
+    std::ranges::copy(context_.map.get_splits().get_children(volume), std::back_inserter(volumes));
+  }
+  schedule_lease_release();
+  services_.barrier.tick();
+  for (MessageQueue::Entry& entry : forks_.take_messages()) handle_message(entry.sender, entry.message);
 }
 
 HostedVolume* VolumeHost::find_copy(VolumeId volume, DiskId disk) {
@@ -238,6 +293,7 @@ void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
   switch (message.kind_case()) {
     case wire::PeerMessage::kAppend:
       if (!message.append().forwarded_to().empty()) forward_append(context_, message);
+      if (forks_.try_hold_message(sender, message)) return;
       if (auto* copy = find_copy(message.append().volume(), message.append().disk())) {
         copy->get_replication().handle_append(*message.mutable_append());
       }
@@ -288,6 +344,7 @@ void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
     case wire::PeerMessage::kOwnerScanRequest:
       return owner_scans_.handle_request(sender, std::move(*message.mutable_owner_scan_request()));
     default:
+      if (forks_.try_hold_message(sender, message)) return;
       if (auto* owner = activate_owner(get_addressed_volume(message)))
         owner->handle_owner_message(sender, message);
   }
@@ -389,7 +446,8 @@ void VolumeHost::report_copy_if_waiting(HostedVolume& copy, wire::NodeReport& re
 
 void VolumeHost::fill_report(wire::NodeReport& report) {
   for (wire::DiskReport& disk : *report.mutable_disks()) {
-    if (disks_.contains(disk.id()) && context_.map.get_disk(disk.id()).inventory_revision() != 0)
+    if (disks_.contains(disk.id()) && context_.map.get_disk(disk.id()).inventory_revision() != 0 &&
+        !forks_.has_fork(disk.id()))
       fill_inventory(disk.id(), *disk.mutable_inventory());
     for (const auto& [key, copy] : unlisted_copies_) {
       if (key.second == disk.id() && !is_commit_log(key.first))
@@ -399,6 +457,7 @@ void VolumeHost::fill_report(wire::NodeReport& report) {
   for (HostedVolume* copy : ticks_.get_active_copies()) {
     report_copy_if_waiting(*copy, report);
     if (auto volume = copy->get_replication().make_report()) *report.add_volumes() = std::move(*volume);
+    if (const auto* records = as_record_volume(get_volume(*copy), copy)) records->report_split_state(report);
     const size_t blocked_count = count_blocked_transactions(*copy);
     if (blocked_count == 0) continue;
     wire::BlockedVolume& blocked = *report.add_blocked_volumes();

@@ -8,6 +8,7 @@
 #include "node/hosted_record_volume.h"
 #include "node/retained_logs.h"
 #include "node/tick_schedule.h"
+#include "node/volume_forks.h"
 #include "scan/owner_scan_server.h"
 
 namespace twinstore {
@@ -54,6 +55,11 @@ class VolumeHost final : public DiskSet::Listener {
   void add_copy(const LocalDisk& disk, const StoredVolume& stored);
   void remove_copy(VolumeId volume, DiskId disk);
   void apply_volume(VolumeId volume);
+  // Suspends and forks each copy of `volume` that is from before one of its splits.
+  void start_forks(VolumeId volume);
+  void finish_fork(VolumeId parent, DiskId disk, const StoredVolume& child);
+  // The lineage that `disk` has for `volume`; empty if it has none.
+  wire::Lineage find_stored_lineage(VolumeId volume, DiskId disk);
   // Whether the attached `disk` has completed an operation that started at or after `min_evidence_time`.
   [[nodiscard]] bool has_disk_evidence(DiskId disk, Time min_evidence_time) const;
   // Whether an in-sync member is up in the map, and its node confirms that its disk has worked since
@@ -91,6 +97,10 @@ class VolumeHost final : public DiskSet::Listener {
   // restores them, or a new volume with the same id gets a copy on that disk.
   std::map<DiskId, std::map<VolumeId, StoredVolume>> unknown_volumes_;
   RetainedLogs retained_logs_{context_};
+  // After the copies, whose replicas it uses.
+  VolumeForks forks_{context_, std::bind_front(&VolumeHost::finish_fork, this)};
+  // That of the map's splits at the last apply_map().
+  Revision split_revision_ = 0;
   TickSchedule ticks_;
   // Volumes that this node owns and may not serve yet.
   std::set<VolumeId> new_owners_;

@@ -63,6 +63,8 @@ class Replica {
   // Writes the applied state to the store.
   void write_checkpoint(Task on_visible);
   [[nodiscard]] wire::Checkpoint make_checkpoint(bool with_state) const;
+  // A serialized ReplicaHeader at the applied index.
+  [[nodiscard]] std::string make_header();
 
   // The snapshot being installed, if it is still of use; it survives a restart.
   [[nodiscard]] const wire::ReplicaHeader::Staging* find_staging() const;
@@ -116,7 +118,6 @@ class Replica {
   [[nodiscard]] LogIndex get_oldest_needed_index() const;
   // The stored entries that directly follow the contiguous ones.
   [[nodiscard]] std::optional<LogRun> find_next_run() const;
-  [[nodiscard]] std::string make_header();
 
   Runtime& runtime_;
   const LocalDisk disk_;

@@ -65,6 +65,17 @@ void ReplicatedVolume::apply_map() {
   }
 }
 
+void ReplicatedVolume::suspend() {
+  epoch_ = 0;
+  is_owner_ = is_in_sync_ = are_leases_released_ = false;
+  stream_ = nullptr;
+  recovery_ = nullptr;
+  resync_sources_.clear();
+  fetcher_.set_goal({}, 0, false);
+  if (std::exchange(is_serving_, false)) listener_(nullptr);
+  mirror_.reset();
+}
+
 void ReplicatedVolume::update_resync_sources() {
   resync_sources_ = choose_resync_sources(context_.map, replica_.get_volume(), replica_.get_disk().id);
   // A fetch outlasts an epoch that keeps its sources, since its reply is checked against the lineage.

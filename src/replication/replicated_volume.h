@@ -22,6 +22,8 @@ class ReplicatedVolume {
 
   // Call whenever the volume's row in the map changes, before handling any further event.
   void apply_map();
+  // Gives up any role until the next apply_map(). The replica must have no entry of the map's epoch.
+  void suspend();
   void handle_append(wire::Append& append);
   void handle_ack(const wire::AppendAck& ack);
   void handle_seal(NodeId sender, const wire::Seal& seal);

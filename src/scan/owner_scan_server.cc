@@ -184,6 +184,7 @@ void OwnerScanServer::send_reply(Round& round) {
   if (round.request.kind() != Request::KIND_READ || round.request.instance() == 0)
     round.reply.set_clock_jump_age_ms(clock_.get_jump_age_ms());
   wire::PeerMessage message;
+  message.set_required_revision(context_.map.get_splits().get_revision());
   *message.mutable_owner_scan_reply() = std::move(round.reply);
   context_.in_flight.send_message(round.sender, ids, lane, std::move(message));
 }

@@ -332,10 +332,14 @@ void ScanCoordinator::handle_error(ScanMap::iterator entry, Error error) {
 
 bool ScanCoordinator::confirm_volumes(ScanMap::iterator entry) {
   Scan& scan = entry->second;
-  if (!scan.plan.can_gain_volumes) return true;
-  if (!scan.confirmation_timestamp) scan.confirmation_timestamp = clock_.generate_timestamp();
-  if (context_.leases.get_map_confirmation() < *scan.confirmation_timestamp) return false;
-  scan.confirmation_timestamp.reset();
+  if (scan.plan.can_gain_volumes) {
+    if (!scan.confirmation_timestamp) scan.confirmation_timestamp = clock_.generate_timestamp();
+    if (context_.leases.get_map_confirmation() < *scan.confirmation_timestamp) return false;
+    scan.confirmation_timestamp.reset();
+  } else if (context_.map.get_splits().get_child_count() == 0) {
+    return true;
+  }
+  // The owners' replies have made this node apply every split that precedes the snapshot (S5).
   if (ScanPlan current = scan.plan; !update_volumes(context_.map, current)) return true;
   replace_snapshot(entry, scan.is_on_owners);
   return false;

@@ -23,10 +23,49 @@ std::vector<VolumeId> find_volumes(const ClusterMap& map, const std::string& pre
   std::vector<VolumeId> volumes;
   for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces()) {
     if (!range.overlaps_keyspace(keyspace.name())) continue;
-    for (uint32_t index = 0; index < keyspace.volume_count(); ++index)
-      volumes.push_back(keyspace.first_volume() + index);
+    std::ranges::copy(map.list_keyspace_volumes(keyspace), std::back_inserter(volumes));
   }
+  std::ranges::sort(volumes);
   return volumes;
+}
+
+std::vector<VolumeId> find_volumes(const ClusterMap& map, const ScanPlan& plan) {
+  if (!plan.snapshot_prefixes.empty()) {
+    std::set<VolumeId> volumes;
+    for (const std::string& prefix : plan.snapshot_prefixes) {
+      std::ranges::copy(find_volumes(map, prefix, KeyRange::from_prefix(prefix)),
+                        std::inserter(volumes, volumes.end()));
+    }
+    return {volumes.begin(), volumes.end()};
+  }
+  const bool has_outcomes = plan.range_start_key < kFirstRecordKey;
+  return find_volumes(
+      map, plan.prefix,
+      has_outcomes ? KeyRange::from_prefix(plan.prefix) : KeyRange{plan.range_start_key, plan.end_key});
+}
+
+// Replaces `volumes` by those that had their keys when the highest was `last_volume`.
+void remove_later_volumes(const ClusterMap& map, VolumeId last_volume, std::vector<VolumeId>& volumes) {
+  std::set<VolumeId> earlier_volumes;
+  for (VolumeId volume : volumes) {
+    while (volume > last_volume) volume = map.get_splits().get_parent(volume);
+    if (volume != 0) earlier_volumes.insert(volume);
+  }
+  volumes.assign(earlier_volumes.begin(), earlier_volumes.end());
+}
+
+// The first volumes are dealt to the partitions in turn, and each later child joins its parent. A keyspace's
+// partition therefore has the same keys in every snapshot, which a backup that resumes it relies on (S6).
+void select_partition(const ClusterMap& map, const wire::ScanPosition& position, ScanPlan& plan) {
+  std::map<VolumeId, uint32_t> partitions;
+  size_t dealt_count = 0;
+  for (const VolumeId volume : std::exchange(plan.volumes, {})) {
+    const auto parent = partitions.find(map.get_splits().get_parent(volume));
+    const bool is_dealt = parent == partitions.end() || dealt_count < position.partition_count();
+    const uint32_t partition = is_dealt ? dealt_count++ % position.partition_count() : parent->second;
+    partitions[volume] = partition;
+    (partition == position.partition_index() ? plan.volumes : plan.other_volumes).push_back(volume);
+  }
 }
 
 bool can_gain_keyspace(const ClusterMap& map, const KeyRange& range) {
@@ -90,7 +129,6 @@ Result<> validate_fields(const ClusterMap& map, const v1::ScanRequest& request) 
 
 Result<ScanPlan> plan_shared_snapshot(const ClusterMap& map,
                                       const google::protobuf::RepeatedPtrField<std::string>& prefixes) {
-  std::set<VolumeId> volumes;
   ScanPlan plan{.start_key = prefixes[0], .snapshot_prefixes = {prefixes.begin(), prefixes.end()}};
   size_t total_bytes = 0;
   for (const std::string& prefix : prefixes) {
@@ -105,13 +143,12 @@ Result<ScanPlan> plan_shared_snapshot(const ClusterMap& map,
           quote_text(prefix));
     }
     const KeyRange range = KeyRange::from_prefix(prefix);
-    std::ranges::copy(find_volumes(map, prefix, range), std::inserter(volumes, volumes.end()));
     plan.start_key = std::min(plan.start_key, range.start);
     plan.end_key = std::max(plan.end_key, range.end);
   }
   plan.range_start_key = plan.start_key;
   plan.range_hash = hash_range(plan);
-  plan.volumes.assign(volumes.begin(), volumes.end());
+  plan.volumes = find_volumes(map, plan);
   return plan;
 }
 
@@ -121,6 +158,9 @@ Result<> join_shared_snapshot(const ClusterMap& map, const v1::ScanRequest& requ
                               wire::ScanPosition& position, ScanPlan& plan) {
   Result<ScanPlan> whole = plan_shared_snapshot(map, position.snapshot_prefixes());
   if (!whole) return tl::unexpected(whole.error());
+  if (position.last_volume() != 0) {
+    for (ScanPlan* part : {&*whole, &plan}) remove_later_volumes(map, position.last_volume(), part->volumes);
+  }
   const auto has_request_prefix = [&](const std::string& prefix) {
     return request.prefix().starts_with(prefix);
   };
@@ -179,8 +219,7 @@ tl::unexpected<Error> make_unconfirmed_map_error() {
 }
 
 bool update_volumes(const ClusterMap& map, ScanPlan& plan) {
-  if (!plan.can_gain_volumes) return false;
-  std::vector<VolumeId> volumes = find_volumes(map, "", {plan.range_start_key, plan.end_key});
+  std::vector<VolumeId> volumes = find_volumes(map, plan);
   return std::exchange(plan.volumes, volumes) != volumes;
 }
 
@@ -194,18 +233,17 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
       return plan;
     });
   }
-  ScanPlan plan{.start_key = std::max({request.prefix(), request.start_key(), std::string(kFirstRecordKey)}),
+  ScanPlan plan{.prefix = request.prefix(),
+                .start_key = std::max({request.prefix(), request.start_key(), std::string(kFirstRecordKey)}),
                 .end_key = request.prefix() + std::string(kEndRecordKey),
                 .limit = request.limit() == 0 && !request.aggregate() ? kDefaultScanLimit : request.limit()};
   if (!request.end_key().empty()) plan.end_key = std::min(plan.end_key, request.end_key());
-  plan.volumes = find_volumes(map, request.prefix(), {plan.start_key, plan.end_key});
   if (!request.outcome_keyspace().empty()) {
     if (!request.prefix().empty() || map.find_keyspace(request.outcome_keyspace()) == nullptr) {
       return make_map_error(ErrorCode::kInvalidArgument,
                             "outcomeKeyspace must name a keyspace, and excludes prefix");
     }
-    const std::string prefix = request.outcome_keyspace() + '/';
-    plan.volumes = find_volumes(map, prefix, KeyRange::from_prefix(prefix));
+    plan.prefix = request.outcome_keyspace() + '/';
     plan.start_key = std::max(request.start_key(), std::string(kFirstOutcomeKey));
     plan.end_key = std::min(plan.end_key, std::string(kFirstRecordKey));
     if (plan.start_key >= plan.end_key) {
@@ -215,6 +253,7 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
     }
   }
   plan.range_start_key = plan.start_key;
+  plan.volumes = find_volumes(map, plan);
   plan.can_gain_volumes =
       request.outcome_keyspace().empty() && can_gain_keyspace(map, {plan.start_key, plan.end_key});
   plan.is_single_page = request.single_page();
@@ -243,16 +282,9 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
       return make_map_error(ErrorCode::kAborted,
                             "pageToken has a keyspace that the cluster has lost; start the scan again");
     }
-    std::erase_if(plan.volumes, [&](VolumeId volume) { return volume > last_volume; });
+    remove_later_volumes(map, last_volume, plan.volumes);
   }
-  if (position->partition_count() != 0) {
-    std::vector<VolumeId> volumes;
-    for (size_t index = 0; index < plan.volumes.size(); ++index) {
-      const bool is_in_partition = index % position->partition_count() == position->partition_index();
-      (is_in_partition ? volumes : plan.other_volumes).push_back(plan.volumes[index]);
-    }
-    plan.volumes = std::move(volumes);
-  }
+  if (position->partition_count() != 0) select_partition(map, *position, plan);
   plan.start_key = position->next_key();
   if (position->has_aggregate() && !is_valid_progress(position->aggregate(), plan))
     return make_error(ErrorCode::kInvalidArgument,

@@ -22,6 +22,13 @@ inline constexpr Duration kOwnerScanTimeout = 300ms;
 
 // A validated ScanRequest.
 struct ScanPlan {
+  // The highest of `volumes` and `other_volumes`; 0 if there is none.
+  [[nodiscard]] VolumeId get_last_volume() const {
+    return std::max(volumes.empty() ? 0 : volumes.back(), other_volumes.empty() ? 0 : other_volumes.back());
+  }
+
+  // With the range, it selects the volumes.
+  std::string prefix = {};
   // Of the first page, and of this page.
   std::string range_start_key;
   std::string start_key;

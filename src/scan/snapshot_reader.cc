@@ -26,11 +26,14 @@ SnapshotReader::SnapshotReader(const NodeContext& context, const SnapshotAddress
       owner_instance_(address.owner_instance),
       next_call_id_(uint64_t{address.cursor_id} << 32) {
   sources_.reserve(plan.volumes.size());
-  for (const VolumeId volume : plan.volumes) sources_.push_back({.volume = volume});
+  for (const VolumeId volume : plan.volumes)
+    sources_.push_back({.volume = volume, .share = context.map.get_key_share(volume, plan.get_last_volume())});
 }
 
 void SnapshotReader::start_read(size_t source_index, std::optional<int> record_index, wire::ScanRead read) {
   read.set_volume(sources_[source_index].volume);
+  if (const wire::KeyShare& share = sources_[source_index].share; share.split_count() != 0)
+    *read.mutable_share() = share;
   read.set_call_id(++next_call_id_);
   read.set_snapshot_id(snapshot_);
   read.set_priority(static_cast<uint32_t>(priority_));

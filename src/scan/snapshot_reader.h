@@ -71,6 +71,7 @@ class SnapshotReader {
  private:
   struct Source {
     VolumeId volume = 0;
+    wire::KeyShare share;
     // Index into the volume's candidate copies.
     size_t copy_index = 0;
     // STATUS_MISSING replies since the last successful read.

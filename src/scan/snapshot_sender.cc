@@ -3,6 +3,7 @@
 #include "common/stored_message.h"
 #include "replication/entry_body.h"
 #include "transaction/command_codec.h"
+#include "transaction/purged_keys.h"
 #include "transaction/write_list.h"
 
 namespace twinstore {
@@ -28,6 +29,11 @@ std::vector<std::string> list_written_keys(const std::vector<LogEntry>& entries,
   for (const LogEntry& entry : entries) {
     visit_commands(decode_entry_body(*entry.payload).command,
                    [&](CommandKind kind, std::string_view message) {
+                     // A snapshot from before a split has these records too.
+                     if (kind == CommandKind::kForeignCellPurge) {
+                       visit_purged_keys(parse_stored<wire::ForeignCellPurge>(message),
+                                         [&](const std::string& key) { keys.insert(key); });
+                     }
                      if (kind != CommandKind::kCommit) return;
                      const auto commit = parse_stored<wire::Commit>(message);
                      for (const RecordWrite& write : WriteList(commit)) keys.emplace(write.key);

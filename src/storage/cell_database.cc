@@ -106,6 +106,8 @@ SpaceBudget& CellDatabase::get_budget() { return context_->budget; }
 
 uint64_t CellDatabase::get_sequence() const { return generations_->get_sequence(); }
 
+bool CellDatabase::is_migrating() const { return generations_->has_shared_database(); }
+
 VolumeHeaders CellDatabase::get_headers() const {
   VolumeHeaders headers;
   for (const std::shared_ptr<Generation>& generation : generations_->list_generations()) {
@@ -121,6 +123,10 @@ Result<> CellDatabase::write(std::span<const CellMutation> mutations) {
   const std::lock_guard lock(write_mutex_);
   for (const CellMutation& mutation : mutations) {
     TWINSTORE_TRY_IO(check_running());
+    if (const auto* fork = std::get_if<CellFork>(&mutation)) {
+      TWINSTORE_TRY_IO(check_result(fork_space(*fork)));
+      continue;
+    }
     const auto* batch = std::get_if<StoreBatch>(&mutation);
     TWINSTORE_TRY_IO(batch != nullptr ? write_batch(*batch)
                                       : remove_volume(std::get<VolumeRemoval>(mutation).volume));

@@ -35,7 +35,12 @@ struct VolumeHeader;
 struct VolumeRemoval {
   VolumeId volume = 0;
 };
-using CellMutation = std::variant<StoreBatch, VolumeRemoval>;
+// See DiskStore::fork_cells().
+struct CellFork {
+  CellSpace source;
+  StoreBatch batch;
+};
+using CellMutation = std::variant<StoreBatch, VolumeRemoval, CellFork>;
 
 using VolumeHeaders = std::map<VolumeId, std::shared_ptr<const VolumeHeader>>;
 
@@ -78,6 +83,7 @@ class CellDatabase {
   [[nodiscard]] uint64_t get_sequence() const;
   // See DiskHealth.
   [[nodiscard]] double get_compaction_debt() const { return compaction_debt_; }
+  [[nodiscard]] bool is_migrating() const;
   // The total size of the large values that were written. Each may have replaced another.
   [[nodiscard]] uint64_t get_written_value_bytes() const { return written_value_bytes_; }
   // Sets the timestamp below which expiring cells may be dropped.
@@ -151,7 +157,8 @@ class CellDatabase {
  private:
   [[nodiscard]] Result<> check_running() const;
   Result<> report_error(const Error& error);
-  // These four require `write_mutex_`.
+  // These five require `write_mutex_`.
+  Result<> fork_space(const CellFork& fork);
   Result<> write_batch(const StoreBatch& batch);
   Result<> remove_volume(VolumeId volume);
   Result<std::shared_ptr<Generation>> open_generation(CellSpace space);

@@ -85,6 +85,13 @@ void CellStore::write(StoreBatch batch, Task on_visible) {
   group.callbacks.push_back(std::move(on_visible));
 }
 
+void CellStore::fork_cells(CellSpace source, StoreBatch batch, Task on_durable) {
+  const VolumeId volume = batch.space.volume;
+  applied_indexes_[volume] = {.written = batch.applied_index};
+  get_open_group().mutations.emplace_back(CellFork{source, std::move(batch)});
+  flush({volume}, std::move(on_durable));
+}
+
 void CellStore::remove_volume(VolumeId volume) {
   applied_indexes_.erase(volume);
   get_open_group().mutations.emplace_back(VolumeRemoval{volume});

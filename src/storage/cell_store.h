@@ -23,6 +23,7 @@ class CellStore {
             std::shared_ptr<CellDatabase> database, const VolumeHeaders& headers);
 
   void write(StoreBatch batch, Task on_visible);
+  void fork_cells(CellSpace source, StoreBatch batch, Task on_durable);
   void remove_volume(VolumeId volume);
   void flush(const std::set<VolumeId>& volumes, Task on_durable);
   void create_snapshot(CellSpace space, std::function<void(std::shared_ptr<const StoreSnapshot>)> done);

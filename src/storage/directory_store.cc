@@ -81,6 +81,7 @@ class DirectoryStore final : public DiskStore {
     health.index_cache_bytes = estimate_cache_bytes(maintenance_.get_index_bytes());
     health.node_cache_bytes = cells_.get_database().get_options().block_cache->GetCapacity();
     health.load = load_meter_.get_load();
+    health.is_migrating = cells_.get_database().is_migrating();
     health.quarantined_bytes = quarantined_bytes_;
     health.last_verification_micros = verifier_.get_finish_micros();
     return health;
@@ -152,6 +153,12 @@ class DirectoryStore final : public DiskStore {
   void ingest_cells(CellSpace space, std::string chunk, WorkClass work_class,
                     std::function<void(IngestResult)> done) override {
     if (is_running()) transfers_.ingest_cells(space, std::move(chunk), work_class, std::move(done));
+  }
+
+  void fork_cells(CellSpace source, StoreBatch batch, Task on_durable) override {
+    if (!is_running()) return;
+    reservations_.release_entries(batch.space.volume);
+    cells_.fork_cells(source, std::move(batch), std::move(on_durable));
   }
 
   void remove_volume(VolumeId volume) override {

@@ -204,6 +204,8 @@ struct DiskHealth {
   std::shared_ptr<const DiskUsage> usage;
   // Wall time at which the last verification of all files finished; 0 if none has.
   uint64_t last_verification_micros = 0;
+  // Some cells may be in the database of an earlier disk format. Once false, it stays so, also after a crash.
+  bool is_migrating = false;
 };
 
 // One open disk: a log shared by its volumes, and their cells.
@@ -280,6 +282,11 @@ class DiskStore {
   // `space`.
   virtual void ingest_cells(CellSpace space, std::string chunk, WorkClass work_class,
                             std::function<void(IngestResult)> done) = 0;
+
+  // In order with writes, creates `batch.space` with the cells that `source` has, and with the batch's header
+  // and applied index. It writes no cell again. The volume must have no cells, and the disk must not be
+  // migrating. The earlier writes of the source's volume become durable too.
+  virtual void fork_cells(CellSpace source, StoreBatch batch, Task on_durable) = 0;
 
   // Deletes the volume's cells, header, metadata and log entries, in order with other calls. After a
   // crash the cells and header, or the metadata and entries, may be back.

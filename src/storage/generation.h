@@ -89,6 +89,9 @@ class Generation : public std::enable_shared_from_this<Generation> {
   // Replaces `count` outcome files from `first_index` on by that of `merged`, which may be null. Calls must
   // not overlap.
   Result<> replace_outcome_files(size_t first_index, size_t count, OutcomeWriter* merged);
+  // Flushes, and fills the new `directory` with the same rows and `header`, durably. Tables and outcome files
+  // become hard links. The generation must have no base.
+  Result<> link_files(const std::string& directory, std::shared_ptr<const VolumeHeader> header);
   // Deletes the replaced outcome files that no read or snapshot uses.
   Result<> delete_obsolete_outcome_files();
 

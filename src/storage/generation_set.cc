@@ -9,6 +9,7 @@ namespace twinstore {
 void GenerationSet::reset(CellCatalog catalog, const Generations& generations) {
   catalog_ = std::move(catalog);
   sequence_ = catalog_.sequence;
+  has_shared_database_ = catalog_.shared_sequence.has_value();
   generations_.clear();
   dropped_generations_.clear();
   for (const std::shared_ptr<Generation>& generation : generations) {
@@ -89,6 +90,7 @@ Result<> GenerationSet::write_catalog(CellCatalog catalog) {
   TWINSTORE_TRY_IO(write_cell_catalog(context_.disk, context_.directory, catalog));
   catalog_ = std::move(catalog);
   sequence_ = catalog_.sequence;
+  has_shared_database_ = catalog_.shared_sequence.has_value();
   return {};
 }
 

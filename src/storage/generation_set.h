@@ -23,6 +23,7 @@ class GenerationSet {
   [[nodiscard]] bool is_dropped(const Generation& generation) const;
   // Of the stored catalog.
   [[nodiscard]] uint64_t get_sequence() const { return sequence_; }
+  [[nodiscard]] bool has_shared_database() const { return has_shared_database_; }
 
   // Only replace_generations() makes it visible.
   std::shared_ptr<Generation> create_generation(CellSpace space);
@@ -43,6 +44,7 @@ class GenerationSet {
   CellContext& context_;
   uint64_t last_directory_number_ = 0;
   std::atomic<uint64_t> sequence_ = 0;
+  std::atomic<bool> has_shared_database_ = false;
 
   std::mutex catalog_mutex_;
   CellCatalog catalog_;

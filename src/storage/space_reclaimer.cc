@@ -27,6 +27,19 @@ std::vector<ByteRange> find_holes(std::span<const ValueExtent> extents, uint64_t
   return holes;
 }
 
+// Both are disjoint, and in ascending order.
+std::vector<ByteRange> intersect_ranges(std::span<const ByteRange> left, std::span<const ByteRange> right) {
+  std::vector<ByteRange> ranges;
+  while (!left.empty() && !right.empty()) {
+    if (left[0].offset + left[0].size > right[0].offset + right[0].size) std::swap(left, right);
+    const uint64_t start = std::max(left[0].offset, right[0].offset);
+    if (const uint64_t end = left[0].offset + left[0].size; end > start)
+      ranges.push_back({start, end - start});
+    left = left.subspan(1);
+  }
+  return ranges;
+}
+
 // The bytes in the generation's tables that its unflushed deletions may hide.
 uint64_t estimate_deleted_bytes(const GenerationView& view) {
   uint64_t deletion_count = 0;
@@ -120,12 +133,32 @@ Result<> SpaceReclaimer::free_unpinned_garbage() {
 
 Result<> SpaceReclaimer::free_value_garbage(CellSpace space, const FileGarbage& file) {
   ValueCatalog& values = database_.get_values();
-  Disk& disk = values.get_directory().disk;
-  const std::string path = values.get_directory().get_file_path(space, file.number);
-  if (!file.holes.empty()) return disk.punch_holes(path, file.holes);
-  if (database_.run_between_writes([&] { return values.remove_file(space, file.number, file.size); }))
-    return disk.remove_file(path);
-  return disk.punch_holes(path, find_holes({}, file.size));
+  const bool is_removed = file.holes.empty() && database_.run_between_writes([&] {
+    return values.remove_file(space, file.number, file.size);
+  });
+  if (is_removed) {
+    const ValueDirectory& directory = values.get_directory();
+    TWINSTORE_TRY_IO(directory.disk.remove_file(directory.get_file_path(space, file.number)));
+    // A link that a crash brought back would have holes only where its index has no value.
+    released_holes_[file.number].erase(space);
+  } else {
+    released_holes_[file.number][space] = file.holes.empty() ? find_holes({}, file.size) : file.holes;
+  }
+  return punch_released_holes(file.number);
+}
+
+// A fork that links the file meanwhile starts with the rows of its source, which has released these holes.
+Result<> SpaceReclaimer::punch_released_holes(ValueFileNumber number) {
+  const ValueCatalog& values = database_.get_values();
+  const std::vector<CellSpace> spaces = values.list_file_spaces(number);
+  auto& released = released_holes_.at(number);
+  std::vector<ByteRange> holes;
+  for (size_t index = 0; index < spaces.size(); ++index)
+    holes = index == 0 ? released[spaces[0]] : intersect_ranges(holes, released[spaces[index]]);
+  if (spaces.size() <= 1) released_holes_.erase(number);
+  if (holes.empty()) return {};
+  return values.get_directory().disk.punch_holes(values.get_directory().get_file_path(spaces[0], number),
+                                                 holes);
 }
 
 }  // namespace twinstore

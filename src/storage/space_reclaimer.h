@@ -32,6 +32,8 @@ class SpaceReclaimer {
 
   Result<> find_value_garbage(CellSpace space);
   Result<> free_value_garbage(CellSpace space, const FileGarbage& file);
+  // Punches the holes that every space with a link to the file has released.
+  Result<> punch_released_holes(ValueFileNumber number);
   Result<> free_unpinned_garbage();
 
   CellDatabase& database_;
@@ -39,6 +41,8 @@ class SpaceReclaimer {
   std::map<CellSpace, std::vector<FileGarbage>> garbage_;
   // These spaces are not searched again until their garbage is freed.
   std::map<CellSpace, PinnedValues> pinned_values_;
+  // After a fork, several spaces link one file. These are the ranges that each will never read again.
+  std::map<ValueFileNumber, std::map<CellSpace, std::vector<ByteRange>>> released_holes_;
 };
 
 }  // namespace twinstore

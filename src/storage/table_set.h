@@ -52,6 +52,8 @@ class TableSet {
   Result<> delete_obsolete_tables();
   Result<> set_open_table_count(size_t count);
 
+  // Puts a database with the present rows into `directory`, whose tables are hard links. It is durable.
+  Result<> link_tables(const std::string& directory);
   // The tables in use at this moment.
   std::vector<CellFile> list_tables();
   // RocksDB's current MANIFEST, with the size of its complete records.

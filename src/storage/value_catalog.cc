@@ -131,12 +131,12 @@ Result<> ValueCatalog::release_logged_file(VolumeId volume, ValueFileNumber numb
   {
     const std::lock_guard lock(mutex_);
     log_index_.remove_file(number);
-    for (auto state = spaces_.lower_bound({volume, 0}); state != spaces_.upper_bound({volume, UINT32_MAX});
-         ++state) {
-      const auto file = state->second.file_sizes.find(number);
-      if (file == state->second.file_sizes.end()) continue;
+    // A fork may have given the file to another volume too.
+    for (auto& [id, state] : spaces_) {
+      const auto file = state.file_sizes.find(number);
+      if (file == state.file_sizes.end()) continue;
       file->second = std::max(file->second, size);
-      state->second.needs_scan = true;
+      state.needs_scan = true;
     }
   }
   return directory_.disk.remove_file(

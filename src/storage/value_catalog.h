@@ -49,6 +49,11 @@ class ValueCatalog {
   // Deletes the log's link to a file of `size` bytes, to which no entry refers any more. Blocks.
   Result<> release_logged_file(VolumeId volume, ValueFileNumber number, uint64_t size);
 
+  // Gives the new `target` a durable hard link to each file of `source`. Blocks.
+  Result<> link_files(CellSpace source, CellSpace target);
+  // The spaces with a link to the file.
+  [[nodiscard]] std::vector<CellSpace> list_file_spaces(ValueFileNumber number) const;
+
   [[nodiscard]] bool has_values(CellSpace space) const;
   // Call before a key is overwritten or deleted. False if it certainly has no large value.
   bool release_key(CellSpace space, std::string_view key);

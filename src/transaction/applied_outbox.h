@@ -21,7 +21,11 @@ class AppliedOutbox {
 
   // A log repeats the decisions that a lost message would have answered.
   void flush() {
-    for (auto& [log, message] : std::exchange(messages_, {})) context_.send_to_owner(log, std::move(message));
+    for (auto& [log, message] : std::exchange(messages_, {})) {
+      // A log that lacks a split would take the parent's report for that of both volumes (S3).
+      message.set_required_revision(context_.map.get_splits().get_revision());
+      context_.send_to_owner(log, std::move(message));
+    }
   }
 
  private:

@@ -23,6 +23,7 @@ enum class CommandKind : uint8_t {
   // These two are no protobuf messages. See storage/value_spans.h and staging/staged_value.h.
   kValueTable = 10,
   kStagedValue = 11,
+  kForeignCellPurge = 24,
 };
 
 inline void append_command(std::string& commands, CommandKind kind,

@@ -123,6 +123,11 @@ CommitCoordinator::Transaction* CommitCoordinator::add_attempt(TransactionPointe
   transaction->parts.clear();
   transaction->parts.reserve(transaction->plan->parts_size());
   for (const wire::Lock& lock : transaction->plan->parts()) {
+    if (const Result<> current = check_split_count(context_.map, lock.volume(), lock.split_count());
+        !current) {
+      transaction->done(make_failed_result(current.error()));
+      return nullptr;
+    }
     if (transaction->failure && !has_name_cell(lock)) continue;
     if (const Result<> available = check_volume_available(context_, lock.volume(), true); !available) {
       transaction->done(make_failed_result(available.error()));

@@ -19,6 +19,7 @@ CommitLog::Delivery::Delivery(const wire::CommitRecord& record)
       has_results(!record.outcome().response().results().empty()) {
   for (const wire::CommitRecord::Part& part : record.parts()) {
     parts.push_back({.volume = part.volume(),
+                     .vote_epoch = part.vote_epoch(),
                      .stores_outcome = part.stores_outcome(),
                      .is_written = part.stores_outcome() || !part.mutations().empty()});
   }
@@ -37,8 +38,9 @@ CommitLog::CommitLog(const NodeContext& node, HybridClock& clock, VolumeId id, M
   clock.observe(state_.get_max_version());
   for (const auto& [timestamp, serialized] : state_.get_records()) {
     TWINSTORE_PROBE("commit_log.inherit_record");
-    const Delivery& delivery = start_delivery(Delivery(parse_stored<wire::CommitRecord>(serialized)));
+    Delivery& delivery = start_delivery(Delivery(parse_stored<wire::CommitRecord>(serialized)));
     track_record(delivery);
+    add_child_parts(delivery);
     std::optional<CommittedOutcome> outcome;
     for (const DeliveredPart& part : delivery.parts) send_decision(delivery, part, outcome);
   }
@@ -52,6 +54,28 @@ void CommitLog::track_record(const Delivery& delivery) {
     space_.charge_volume(part.volume, delivery.charge);
     unapplied_[part.volume].push_back(delivery.timestamp);
   }
+}
+
+void CommitLog::add_child_parts(Delivery& delivery) {
+  for (size_t index = 0; index < delivery.parts.size(); ++index) {
+    for (const VolumeId child : node_.map.get_splits().get_children(delivery.parts[index].volume)) {
+      DeliveredPart part = delivery.parts[index];
+      if (!node_.map.get_splits().has_inherited_epoch(child, part.volume, part.vote_epoch) ||
+          std::ranges::count(delivery.parts, child, &DeliveredPart::volume) > 0)
+        continue;
+      TWINSTORE_PROBE("split.deliver_record_to_child");
+      part.volume = child;
+      delivery.parts.push_back(part);
+      if (part.is_applied) continue;
+      space_.charge_volume(child, delivery.charge);
+      unapplied_[child].push_back(delivery.timestamp);
+    }
+  }
+}
+
+void CommitLog::follow_splits() {
+  for (Delivery& delivery : deliveries_) add_child_parts(delivery);
+  for (UncommittedRecord& record : uncommitted_) add_child_parts(record.delivery);
 }
 
 void CommitLog::append(wire::CommitRecord& record, std::optional<ObservedCall> call) {
@@ -231,10 +255,11 @@ void CommitLog::answer_barrier(NodeId sender, const wire::BarrierRequest& reques
   for (const Delivery& delivery : deliveries_) {
     if (std::ranges::none_of(delivery.parts, is_requested, &DeliveredPart::volume)) continue;
     const CommittedRecord committed = read_record(delivery);
-    for (const wire::CommitRecord::Part& part : committed.record.parts()) {
-      if (!is_requested(part.volume())) continue;
-      reply.add_volumes(part.volume());
-      *reply.add_commits() = committed.make_commit(node_.map, id_, part);
+    for (const DeliveredPart& part : delivery.parts) {
+      if (!is_requested(part.volume)) continue;
+      reply.add_volumes(part.volume);
+      *reply.add_commits() =
+          committed.make_commit(node_.map, id_, *find_record_part(node_.map, committed.record, part.volume));
     }
   }
   node_.in_flight.send_once(reply_id, Lane::kData, std::move(message));

@@ -35,6 +35,8 @@ class CommitLog final : private CommitLogState::Observer {
   // Sends `volume` the attempt's decision again if it is committed. Returns false if it has no record.
   bool repeat_decision(AttemptId attempt, VolumeId volume);
   void handle_applied(const wire::Applied& applied);
+  // Call when the map has gained a split, before any further message.
+  void follow_splits();
   void handle_barrier(NodeId sender, wire::BarrierRequest request);
   void tick();
 
@@ -44,8 +46,10 @@ class CommitLog final : private CommitLogState::Observer {
   [[nodiscard]] const CommitLogSpace& get_space() const { return space_; }
 
  private:
+  // A part of the record, for the volume that voted or for one that was split off since.
   struct DeliveredPart {
     VolumeId volume = 0;
+    Epoch vote_epoch = 0;
     bool stores_outcome = false;
     // False if the volume only checked conditions.
     bool is_written = false;
@@ -103,6 +107,8 @@ class CommitLog final : private CommitLogState::Observer {
                      std::optional<CommittedOutcome>& outcome);
   // Counts an appended record in the space, and in its volumes' floors.
   void track_record(const Delivery& delivery);
+  // A part that was voted before a split may have keys of both volumes, so both must commit it (S3).
+  void add_child_parts(Delivery& delivery);
   // Returns whether the record must stay although the volume of `part` holds it in one site.
   bool retain_record(Delivery& delivery, const DeliveredPart& part);
   void answer_barrier(NodeId sender, const wire::BarrierRequest& request) const;

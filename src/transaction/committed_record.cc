@@ -22,6 +22,14 @@ void CommittedOutcome::serialize_part(const ClusterMap& map, VolumeId volume, st
   part.SerializeToString(&output);
 }
 
+const wire::CommitRecord::Part* find_record_part(const ClusterMap& map, const wire::CommitRecord& record,
+                                                 VolumeId volume) {
+  for (const wire::CommitRecord::Part& part : record.parts()) {
+    if (map.get_splits().has_inherited_epoch(volume, part.volume(), part.vote_epoch())) return &part;
+  }
+  return nullptr;
+}
+
 CommittedRecord::CommittedRecord(std::string_view serialized, v1::Durability log_durability)
     : record(parse_stored<wire::CommitRecord>(serialized)),
       outcome(record.outcome(), count_outcome_cells(record), log_durability) {}

@@ -23,6 +23,11 @@ class CommittedOutcome {
   std::unique_ptr<const wire::StoredOutcome> shared_;
 };
 
+// The part that `volume` must commit: its own, or one that an ancestor voted for before the split. Null if
+// there is none.
+const wire::CommitRecord::Part* find_record_part(const ClusterMap& map, const wire::CommitRecord& record,
+                                                 VolumeId volume);
+
 // A committed record of a commit log, and the forms in which its volumes receive it.
 struct CommittedRecord {
   CommittedRecord(std::string_view serialized, v1::Durability log_durability);

@@ -122,6 +122,8 @@ class CopyReadCall : public std::enable_shared_from_this<CopyReadCall> {
 
   void finish_record() {
     if (--pending_count_ > 0 || is_refused_) return;
+    // A split may have purged the keys during the read.
+    if (!has_all_keys(context_.map, read_)) return refuse();
     if (read_.keys().empty()) {
       auto& records = *reply_.mutable_records();
       const auto is_absent = [](const v1::Record& record) { return record.version() == 0; };

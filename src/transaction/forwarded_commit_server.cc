@@ -47,6 +47,8 @@ void ForwardedCommitServer::handle_commit(NodeId sender, wire::ForwardedCommit& 
 
 void ForwardedCommitServer::send_result(CallId call, wire::CommitResult result) const {
   wire::PeerMessage message;
+  // The entry node must know the split that made its plan fail.
+  if (result.has_failure()) message.set_required_revision(context_.map.get_splits().get_revision());
   result.set_call_id(call.second);
   *message.mutable_commit_result() = std::move(result);
   context_.transport.send(call.first, Lane::kData, std::move(message));

@@ -6,8 +6,7 @@ namespace twinstore {
 
 VolumeId find_outcome_volume(const ClusterMap& map, const OutcomeCellId& cell) {
   const wire::KeyspaceInfo* keyspace = map.find_keyspace(cell.keyspace);
-  if (keyspace == nullptr || map.find_volume(keyspace->first_volume()) == nullptr) return 0;
-  return keyspace->first_volume() + compute_cell_placement_hash(cell.id) % keyspace->volume_count();
+  return keyspace == nullptr ? 0 : map.find_hash_volume(*keyspace, compute_cell_placement_hash(cell.id));
 }
 
 std::string make_outcome_mutation_key(const OutcomeCellId& cell) { return cell.keyspace + "/\xff" + cell.id; }

@@ -49,6 +49,11 @@ Lane choose_reply_lane(const NodeContext& context, NodeId node, WorkClass priori
   return priority == WorkClass::kCounter && has_room ? Lane::kData : choose_bulk_lane(priority);
 }
 
+Result<> check_split_count(const ClusterMap& map, VolumeId volume, uint32_t split_count) {
+  if (map.get_splits().get_split_count(volume) == split_count) return {};
+  return make_error(ErrorCode::kUnavailable, "volume {} was split during the request", volume);
+}
+
 Result<> check_volume_available(const NodeContext& context, VolumeId volume, bool needs_log) {
   const ClusterMap& map = context.map;
   const wire::VolumeInfo* info = map.find_volume(volume);

@@ -32,6 +32,9 @@ Lane choose_reply_lane(const NodeContext& context, NodeId node, WorkClass priori
 // Fails with kUnavailable if waiting for the volume is pointless, so that the client tries elsewhere.
 Result<> check_volume_available(const NodeContext& context, VolumeId volume, bool needs_log);
 
+// Fails with kUnavailable if `volume` was split after a request was divided with its `split_count`.
+Result<> check_split_count(const ClusterMap& map, VolumeId volume, uint32_t split_count);
+
 // Whether a request must be answered now, for the reply to leave before its deadline.
 inline bool is_due(const RequestContext& request, Time now) {
   return now + 2 * kTickInterval >= request.deadline;

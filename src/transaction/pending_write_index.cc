@@ -24,10 +24,9 @@ void append_key_hashes(std::string_view mutations, std::vector<uint64_t>& hashes
 PendingWriteIndex::Summary PendingWriteIndex::summarize_record(const wire::CommitRecord& record) {
   Summary summary{.attempt_id = record.attempt_id()};
   for (const wire::CommitRecord::Part& part : record.parts()) {
-    summary.volumes.push_back(part.volume());
+    summary.parts.push_back(
+        {part.volume(), part.vote_epoch(), !part.mutations().empty() || part.stores_outcome()});
     append_key_hashes(part.mutations(), summary.key_hashes);
-    if (!part.mutations().empty() || part.stores_outcome())
-      summary.key_hashes.push_back(hash_volume(part.volume()));
   }
   return summary;
 }
@@ -66,13 +65,17 @@ wire::PendingWritesReply PendingWriteIndex::find_records(const wire::PendingWrit
   reply.set_call_id(request.call_id());
   reply.set_max_committed_timestamp(state_.get_max_version());
   for (const auto& [timestamp, summary] : records_) {
-    if (std::ranges::any_of(summary.key_hashes, [&](uint64_t hash) { return requested.contains(hash); }))
+    const auto part = std::ranges::find_if(summary.parts, [&](const PartSummary& voted) {
+      return map_.get_splits().has_inherited_epoch(request.volume(), voted.volume, voted.vote_epoch);
+    });
+    const bool has_part = part != summary.parts.end();
+    if ((has_part && part->is_written && requested.contains(hash_volume(request.volume()))) ||
+        std::ranges::any_of(summary.key_hashes, [&](uint64_t hash) { return requested.contains(hash); }))
       reply.add_timestamps(timestamp);
-    if (!request.needs_commits() || std::ranges::count(summary.volumes, request.volume()) == 0) continue;
+    if (!request.needs_commits() || !has_part) continue;
     if (const std::optional<CommittedRecord> committed = find_committed_record(timestamp)) {
-      const auto part =
-          std::ranges::find(committed->record.parts(), request.volume(), &wire::CommitRecord::Part::volume);
-      *reply.add_commits() = committed->make_commit(map_, request.log(), *part);
+      *reply.add_commits() = committed->make_commit(
+          map_, request.log(), *find_record_part(map_, committed->record, request.volume()));
     }
   }
   return reply;

@@ -27,9 +27,15 @@ class PendingWriteIndex {
   std::optional<wire::Decision> find_decision(const wire::HolderNotice& query);
 
  private:
+  struct PartSummary {
+    VolumeId volume = 0;
+    Epoch vote_epoch = 0;
+    bool is_written = false;
+  };
+
   struct Summary {
     uint64_t attempt_id = 0;
-    std::vector<VolumeId> volumes;
+    std::vector<PartSummary> parts;
     std::vector<uint64_t> key_hashes;
   };
 

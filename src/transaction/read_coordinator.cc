@@ -29,9 +29,8 @@ void ReadCoordinator::get(RequestContext request, v1::GetRequest keys, Completio
   if (keys.keys().empty()) return done(v1::GetResponse());
   PendingRead read{.request = request};
   for (std::string& key : *keys.mutable_keys()) {
-    Part& part = read.parts[context_.map.find_key_volume(key)];
-    part.indexes.push_back(read.response.records_size());
-    part.may_use_copy = keys.nearest_copy();
+    add_to_part(read, context_.map.find_key_volume(key), read.response.records_size()).may_use_copy =
+        keys.nearest_copy();
     read.response.add_records()->set_key(std::move(key));
   }
   read.done = std::move(done);
@@ -43,8 +42,9 @@ void ReadCoordinator::read_outcomes(RequestContext request, const std::vector<Ou
   if (queries.empty()) return done(std::vector<OutcomeCell>());
   PendingRead read{.request = request};
   for (const OutcomeQuery& query : queries) {
-    read.parts[query.volume].indexes.push_back(read.response.records_size());
-    read.response.add_records()->set_key(make_outcome_key(query.cell_id));
+    std::string key = make_outcome_key(query.cell_id);
+    add_to_part(read, context_.map.find_related_volume(query.volume, key), read.response.records_size());
+    read.response.add_records()->set_key(std::move(key));
   }
   read.done = [this, request, queries, done = std::move(done)](const Result<v1::GetResponse>& response) {
     if (!response && response.error().code == ErrorCode::kInvalidArgument && queries.size() > 1)
@@ -101,6 +101,26 @@ void ReadCoordinator::report_outcome(RequestContext request, wire::StoredOutcome
   get(request, std::move(keys), std::move(report_conflicts));
 }
 
+ReadCoordinator::Part& ReadCoordinator::add_to_part(PendingRead& read, VolumeId volume, int index) const {
+  Part& part = read.parts[volume];
+  part.split_count = context_.map.get_splits().get_split_count(volume);
+  part.indexes.push_back(index);
+  return part;
+}
+
+bool ReadCoordinator::follow_splits(PendingRead& read) const {
+  const auto is_current = [this](const auto& entry) {
+    return entry.second.split_count == context_.map.get_splits().get_split_count(entry.first);
+  };
+  if (std::ranges::all_of(read.parts, is_current)) return false;
+  TWINSTORE_PROBE("split.divide_read_again");
+  for (const auto& [volume, part] : std::exchange(read.parts, {})) {
+    for (const int index : part.indexes)
+      add_to_part(read, context_.map.find_related_volume(volume, read.response.records(index).key()), index);
+  }
+  return true;
+}
+
 void ReadCoordinator::start(PendingRead read) {
   for (const auto& [volume, part] : read.parts) {
     if (const Result<> available = check_volume_available(context_, volume, false); !available) {
@@ -153,6 +173,7 @@ void ReadCoordinator::send_part(uint64_t id, const PendingRead& read, VolumeId v
   wire::Read& request = *message.mutable_read();
   request.set_volume(volume);
   request.set_read_id(id);
+  request.set_split_count(part.split_count);
   request.set_is_repeated(std::exchange(part.is_sent, true));
   request.set_priority(static_cast<uint32_t>(read.request.priority));
   message.set_work_class(request.priority());
@@ -207,6 +228,14 @@ void ReadCoordinator::tick() {
     auto& [id, read] = *entry;
     if (const Result<> progress = check_progress(read, now); !progress) {
       reads_.extract(entry++).mapped().done(tl::unexpected(progress.error()));
+      continue;
+    }
+    if (follow_splits(read)) {
+      // Under a new id, it receives no reply that was meant for the former parts.
+      auto divided = reads_.extract(entry++);
+      divided.key() = ++next_id_;
+      send_parts(divided.key(), divided.mapped(), now);
+      reads_.insert(std::move(divided));
       continue;
     }
     send_parts(id, read, now);

@@ -49,6 +49,8 @@ class ReadCoordinator {
     // Until a copy has been asked, or has been found not worth asking.
     bool may_use_copy = false;
     bool is_at_copy = false;
+    // As in wire::Read.
+    uint32_t split_count = 0;
     bool is_sent = false;
     OwnerCall call;
   };
@@ -65,6 +67,10 @@ class ReadCoordinator {
   // For cells that exceed the size of one reply.
   void read_outcomes_in_halves(RequestContext request, const std::vector<OutcomeQuery>& queries,
                                Completion<std::vector<OutcomeCell>> done);
+  // Adds the response's record at `index` to the part of `volume`.
+  Part& add_to_part(PendingRead& read, VolumeId volume, int index) const;
+  // Divides the unanswered parts again, if one of their volumes has been split. Returns whether it did.
+  bool follow_splits(PendingRead& read) const;
   void start(PendingRead read);
   void send_parts(uint64_t id, PendingRead& read, Time now);
   bool try_ask_copy(uint64_t id, const PendingRead& read, VolumeId volume, const Part& part);

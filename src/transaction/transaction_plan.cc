@@ -123,7 +123,9 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
   parts.reserve(request.mutations_size() + request.conditions_size() + 1);
   const auto get_part = [&](VolumeId volume) -> wire::Lock& {
     wire::Lock*& part = parts[volume];
-    if (part == nullptr) (part = plan.add_parts())->set_volume(volume);
+    if (part != nullptr) return *part;
+    (part = plan.add_parts())->set_volume(volume);
+    part->set_split_count(map.get_splits().get_split_count(volume));
     return *part;
   };
   uint64_t hash = 0;

@@ -7,7 +7,8 @@ VolumeOwner::VolumeOwner(const NodeContext& node, HybridClock& clock, AppliedOut
     : context_(node, clock, outbox, replica, mirror, state),
       values_(context_, replica),
       retry_messages_(std::move(retry_messages)),
-      excluder_(context_, participant_, dead_logs, retry_messages_) {
+      excluder_(context_, participant_, dead_logs, retry_messages_),
+      purger_(context_, replica) {
   context_.snapshots.set_close_condition(std::bind_front(&LogExcluder::try_secure_timestamp, &excluder_));
   context_.locks.set_add_ordering([this](std::string_view key) {
     return scan_server_.has_unclosed_snapshot() || context_.snapshots.has_unclosed_snapshot(key);
@@ -32,6 +33,10 @@ void VolumeOwner::replay_if_ready() {
                              retry_messages_();
                            });
                          });
+}
+
+bool VolumeOwner::can_be_split() const {
+  return is_open_ && context_.state.get_format2_attempts().get_prepares().empty();
 }
 
 bool VolumeOwner::handle_message(NodeId sender, wire::PeerMessage& message) {
@@ -81,6 +86,7 @@ void VolumeOwner::tick() {
   if (is_open_) excluder_.propose_change();
   read_server_.tick(now);
   if (is_open_) values_.tick();
+  if (is_open_) purger_.tick();
   if (context_.records.take_unresolved_sum_flag()) {
     // An abort is not logged, so only a closed timestamp tells the change feed that the sum is final.
     wire::SnapshotStep step;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "transaction/commit_replay.h"
+#include "transaction/foreign_cell_purger.h"
 #include "transaction/log_excluder.h"
 #include "transaction/participant.h"
 #include "transaction/read_server.h"
@@ -29,6 +30,10 @@ class VolumeOwner {
   [[nodiscard]] uint32_t get_blocked_count() const { return participant_.get_blocked_count(); }
   [[nodiscard]] bool has_excluded_dead_logs() const { return excluder_.has_excluded_dead_logs(); }
   [[nodiscard]] bool is_stalled() const { return writer_.is_stalled(); }
+  [[nodiscard]] bool has_foreign_cells() const { return purger_.has_foreign_cells(); }
+  // The two volumes of a split may keep different parts of the uncommitted entries. So no transaction may
+  // depend on this volume's log alone for its decision, now or while the split is pending (S8).
+  [[nodiscard]] bool can_be_split() const;
   [[nodiscard]] OwnerContext& get_context() { return context_; }
 
  private:
@@ -47,6 +52,7 @@ class VolumeOwner {
   std::optional<std::vector<wire::Commit>> unreleased_commits_;
   const Task retry_messages_;
   LogExcluder excluder_;
+  ForeignCellPurger purger_;
   bool is_open_ = false;
 };
 

@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "common/stored_message.h"
 #include "transaction/command_codec.h"
+#include "transaction/purged_keys.h"
 #include "transaction/record_cell.h"
 #include "transaction/staging/staged_value.h"
 #include "transaction/write_list.h"
@@ -27,6 +28,8 @@ void VolumeState::apply(std::string_view command, CellBuffer& cells) {
     } else if (kind == CommandKind::kLogExclusion) {
       log_exclusion_ = parse_stored<wire::LogExclusion>(message);
       max_timestamp_ = std::max(max_timestamp_, log_exclusion_.timestamp());
+    } else if (kind == CommandKind::kForeignCellPurge) {
+      apply_purge(parse_stored<wire::ForeignCellPurge>(message), cells);
     } else if (kind != CommandKind::kCommit) {
       if (const auto commit = format2_.apply_command(kind, message)) apply_commit(*commit, cells);
       max_timestamp_ = std::max(max_timestamp_, format2_.get_timestamp());
@@ -70,6 +73,13 @@ void VolumeState::apply_snapshot_step(const wire::SnapshotStep& step, CellBuffer
   }
 }
 
+void VolumeState::apply_purge(const wire::ForeignCellPurge& purge, CellBuffer& cells) {
+  ++applied_purge_count_;
+  purge_progress_ = purge.progress();
+  visit_purged_keys(purge,
+                    [&](const std::string& key) { cells.get_buffered().add_write(key, std::nullopt); });
+}
+
 std::vector<wire::Commit> VolumeState::select_missing_commits(std::vector<wire::Commit> commits) const {
   std::erase_if(commits,
                 [&](const wire::Commit& commit) { return has_applied(commit.log(), commit.timestamp()); });
@@ -85,6 +95,7 @@ std::string VolumeState::save() const {
   checkpoint.set_later_commit_offset(max_timestamp_ - min_later_timestamp_);
   applied_.save(checkpoint);
   if (log_exclusion_.epoch() != 0) *checkpoint.mutable_log_exclusion() = log_exclusion_;
+  if (purge_progress_.split_count() != 0) *checkpoint.mutable_purge_progress() = purge_progress_;
   format2_.save(checkpoint);
   return checkpoint.SerializeAsString();
 }
@@ -113,6 +124,7 @@ void VolumeState::restore(const std::string& state) {
       checkpoint.has_later_commit_offset() ? max_timestamp_ - checkpoint.later_commit_offset() : 0;
   applied_.restore(checkpoint);
   log_exclusion_ = checkpoint.log_exclusion();
+  purge_progress_ = checkpoint.purge_progress();
   format2_ = Format2Attempts(checkpoint);
 }
 

@@ -52,6 +52,7 @@ class VolumeState final : public StateMachine {
   // Local to this copy, and not saved.
   [[nodiscard]] SnapshotSet& get_snapshots() { return snapshots_; }
   [[nodiscard]] uint64_t get_applied_step_count() const { return applied_step_count_; }
+  [[nodiscard]] uint64_t get_applied_purge_count() const { return applied_purge_count_; }
 
   [[nodiscard]] bool has_applied(VolumeId log, Timestamp timestamp) const {
     return applied_.contains(log, timestamp);
@@ -60,21 +61,25 @@ class VolumeState final : public StateMachine {
   [[nodiscard]] std::vector<wire::Commit> select_missing_commits(std::vector<wire::Commit> commits) const;
   // The latest one; see get_excluded_logs().
   [[nodiscard]] const wire::LogExclusion& get_log_exclusion() const { return log_exclusion_; }
+  [[nodiscard]] const wire::ForeignCellPurge::Progress& get_purge_progress() const { return purge_progress_; }
   [[nodiscard]] const Format2Attempts& get_format2_attempts() const { return format2_; }
   // Every later vote has a higher timestamp.
   [[nodiscard]] Timestamp get_max_timestamp() const { return max_timestamp_; }
 
  private:
   void apply_snapshot_step(const wire::SnapshotStep& step, CellBuffer& cells);
+  void apply_purge(const wire::ForeignCellPurge& purge, CellBuffer& cells);
 
   AppliedRecords applied_;
   wire::LogExclusion log_exclusion_;
+  wire::ForeignCellPurge::Progress purge_progress_;
   Format2Attempts format2_;
   Timestamp max_timestamp_ = 0;
   Timestamp min_later_timestamp_ = 0;
   Timestamp max_earlier_timestamp_ = 0;
   SnapshotSet snapshots_;
   uint64_t applied_step_count_ = 0;
+  uint64_t applied_purge_count_ = 0;
   Observer* observer_ = nullptr;
   std::function<void(std::string_view)> staging_observer_;
   GapHandler* gap_handler_ = nullptr;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/key_share.h"
 #include "storage/value_reference.h"
 #include "transaction/record_cell.h"
 
@@ -33,13 +34,15 @@ struct CellConsumer {
         (change_index < changed_keys.size() && changed_keys[change_index] == key))
       return false;
     const RecordHead record = decode_record_head(head);
-    totals.add_record(record.kind == v1::Value::kInteger ? std::optional(record.integer) : std::nullopt);
+    if (contains_cell(share, key))
+      totals.add_record(record.kind == v1::Value::kInteger ? std::optional(record.integer) : std::nullopt);
     bytes += key.size() + (head.cell_size < kMinLargeValueBytes ? head.cell_size : CellHead::kMaxBytes);
     return true;
   }
 
   size_t max_count = 0;
   size_t max_bytes = 0;
+  wire::KeyShare share;
   // In order.
   std::vector<std::string> changed_keys;
   size_t change_index = 0;
@@ -134,7 +137,7 @@ void RecordSnapshot::read(NodeId sender, const wire::ScanRead& read,
   CellScan scan{
       space_,           read.start_key(), read.end_key(),         read.max_bytes(),
       read.max_count(), stored_,          lifetime_.make_token(), read.is_digest() || read.is_aggregate()};
-  const auto consumed = read.is_aggregate() ? add_cell_consumer(scan) : nullptr;
+  const auto consumed = read.is_aggregate() ? add_cell_consumer(read.share(), scan) : nullptr;
   const auto scan_space = [this, work_class = static_cast<WorkClass>(read.priority())](
                               CellScan space_scan, std::function<void(CellPage)> handle_page) {
     store_.scan(std::move(space_scan), work_class, lifetime_.bind(std::move(handle_page)));
@@ -159,8 +162,8 @@ void RecordSnapshot::read(NodeId sender, const wire::ScanRead& read,
   });
 }
 
-std::shared_ptr<const RecordTotals> RecordSnapshot::add_cell_consumer(CellScan& scan) const {
-  const auto consumer = std::make_shared<CellConsumer>(scan.max_count, scan.max_bytes);
+std::shared_ptr<const RecordTotals> RecordSnapshot::add_cell_consumer(const wire::KeyShare& share, CellScan& scan) const {
+  const auto consumer = std::make_shared<CellConsumer>(scan.max_count, scan.max_bytes, share);
   scan.max_count = std::min(scan.max_count, kMaxMergedCount);
   for (auto change = changes_.lower_bound(scan.start_key);
        change != changes_.end() && change->first < scan.end_key; ++change) {
@@ -202,7 +205,7 @@ wire::ScanReadReply RecordSnapshot::merge_page(const wire::ScanRead& read, CellP
       record.mutable_value()->set_integer(static_cast<int64_t>(record.value().integer() + applied->delta));
       record.set_version(std::max(record.version(), applied->add_version));
     }
-    if (record.version() == 0) continue;
+    if (record.version() == 0 || !contains_cell(read.share(), key)) continue;
     // It reaches no limit, so the reply covers the whole page, as the consumed cells do.
     if (read.is_aggregate()) {
       totals.add_record(record.value().has_integer() ? std::optional(record.value().integer())

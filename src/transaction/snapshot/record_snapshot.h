@@ -54,7 +54,7 @@ class RecordSnapshot {
   };
 
   // Adds to `scan` a consumer of the stored cells that have no change, and returns its totals.
-  std::shared_ptr<const RecordTotals> add_cell_consumer(CellScan& scan) const;
+  std::shared_ptr<const RecordTotals> add_cell_consumer(const wire::KeyShare& share, CellScan& scan) const;
   [[nodiscard]] wire::ScanReadReply merge_page(const wire::ScanRead& read, CellPage page,
                                                RecordTotals totals) const;
 

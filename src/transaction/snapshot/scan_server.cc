@@ -82,6 +82,7 @@ bool ScanServer::has_unclosed_snapshot() const {
 
 void ScanServer::send_step_reply(NodeId sender, const wire::SnapshotStep& step, bool is_refused) {
   wire::PeerMessage message;
+  message.set_required_revision(owner_.node.map.get_splits().get_revision());
   wire::SnapshotStepReply& reply = *message.mutable_snapshot_step_reply();
   *reply.mutable_step() = step;
   reply.set_max_timestamp(owner_.state.get_max_timestamp());

@@ -69,8 +69,9 @@ void ValueStager::add_value(Call& call, int mutation_index) {
   append_operation(put.operation,
                    RecordOperation{RecordOperation::Kind::kPut, mutation.key(), make_value_reference(id)});
   call.charge.bytes += id.size;
-  call.parts[context_.map.find_key_volume(mutation.key())].values.push_back(
-      {id, std::make_shared<const std::string>(std::move(bytes))});
+  const VolumeId volume = context_.map.find_key_volume(mutation.key());
+  call.split_counts[volume] = context_.map.get_splits().get_split_count(volume);
+  call.parts[volume].values.push_back({id, std::make_shared<const std::string>(std::move(bytes))});
 }
 
 bool ValueStager::try_reserve_space(Call& call) {
@@ -87,6 +88,9 @@ void ValueStager::advance_call(uint64_t call_id) {
   if (entry == calls_.end() || entry->second.stage == Stage::kCommitting) return;
   Call& call = entry->second;
   for (const auto& [volume, part] : call.parts) {
+    if (const Result<> current = check_split_count(context_.map, volume, call.split_counts.at(volume));
+        !current)
+      return finish_call(call_id, tl::unexpected(current.error()));
     if (const Result<> available = check_volume_available(context_, volume, true); !available)
       return finish_call(call_id, tl::unexpected(available.error()));
   }

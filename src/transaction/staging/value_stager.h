@@ -40,6 +40,8 @@ class ValueStager {
     CommitOptions options;
     CommitCompletion done;
     std::map<VolumeId, Part> parts;
+    // Of the volumes of `parts`, when the values were assigned to them.
+    std::map<VolumeId, uint32_t> split_counts;
     CommitLogSpace::Charge charge;
     Stage stage = Stage::kWaitingForSpace;
     // An earlier commit ended without a result, so "nothing applied" cannot be promised (L5).

@@ -239,7 +239,8 @@ class OldCellReader : public std::enable_shared_from_this<OldCellReader> {
         const wire::KeyspaceInfo& keyspace = *map.find_keyspace(name);
         for (VolumeId volume = keyspace.first_volume();
              volume < keyspace.first_volume() + keyspace.volume_count(); ++volume) {
-          if (volume == id_volume) continue;
+          // The read goes to the descendant of this initial volume whose share has the cell.
+          if (volume == map.get_splits().get_root(id_volume)) continue;
           queries_.push_back({volume, id});
           pending_.push_back({.cell = {name, id}, .round = round, .is_displaced = true});
         }
