@@ -4,6 +4,7 @@
 
 #include "controller/feed_retention.h"
 #include "sim/fault_injector.h"
+#include "sim/split_operator.h"
 #include "tests/sim/feed_checker.h"
 #include "tests/sim/scenario_test.h"
 #include "twinstore/wire/change.pb.h"
@@ -142,6 +143,22 @@ TEST_P(ChangeFeedTest, IsExactOrExpiresUnderRandomFaults) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ChangeFeedTest, testing::Range<uint64_t>(1, 21));
+
+using SplitChangeFeedTest = ChangeFeedTest;
+
+TEST_P(SplitChangeFeedTest, IsExactOrExpiresUnderRandomFaults) {
+  start_load();
+  const SplitOperator split_operator(get_cluster());
+  read_for(2s);
+  EXPECT_EQ(expiry_count_, 0);
+  injector_.emplace(get_cluster(), FaultOptions{.interval = 1500ms, .follow_up_probability = 0.1});
+  read_for(8s);
+  injector_->stop();
+  if (injector_->may_have_lost_data()) return end_without_recovery();
+  check_feed();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SplitChangeFeedTest, testing::Range<uint64_t>(1, 9));
 
 // The parameter is the step of all wall clocks before the adds.
 class AbortedAddTest : public ScenarioTest, public testing::WithParamInterface<Duration> {};

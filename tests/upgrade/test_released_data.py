@@ -1,6 +1,7 @@
 """Starts this build on everything that a released build stored until a power loss. See generate_archive.py."""
 
 import unittest
+from collections import Counter
 from pathlib import Path
 
 from archive_test_case import ArchiveTestCase, is_committed
@@ -54,6 +55,19 @@ class ReleasedDataTest(ArchiveTestCase):
             except CallError as error:
                 self.assertRegex(str(error), "already_exists|unavailable|resource_exhausted|deadline_exceeded|unknown")
         self.assertEqual(applied_count, 0)
+
+    def test_keyspaces_can_be_split(self) -> None:
+        """The splits wait for the migration and for undecided transactions. Old outcomes are still found."""
+        self.start_cluster()
+        volumes = self.cluster.wait_for_status(lambda status: status.get("isFailoverReady"))["volumes"]
+        for keyspace, count in Counter(volume["keyspace"] for volume in volumes).items():
+            self.cluster.run_command("keyspace", "split", keyspace, "--volumes", str(2 * count))
+        self.cluster.wait_for_status(lambda status: len(status["volumes"]) == 2 * len(volumes))
+        self.cluster.wait_until_healthy()
+        self.check_versions_and_learn_outcomes()
+        self.check_records()
+        self.resend_transactions()
+        self.check_south_copies()
 
     def test_cluster_and_backup_open_whole(self) -> None:
         self.start_cluster()

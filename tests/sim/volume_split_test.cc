@@ -1,0 +1,428 @@
+// Splits of volumes, and the rules S1 to S8 in docs/guarantees.md.
+#include <gmock/gmock.h>
+
+#include "controller/etcd/recovered_map.h"
+#include "tests/sim/commit_log_test.h"
+#include "tests/sim/feed_checker.h"
+
+namespace twinstore::sim {
+namespace {
+
+// The first split of volume 1 creates this one.
+constexpr VolumeId kChild = 4;
+constexpr int kKeyCount = 60;
+
+using Records = std::map<std::string, std::string>;
+
+class VolumeSplitTest : public CommitLogTest {
+ protected:
+  const ClusterMap& get_map() { return get_cluster().get_map(); }
+
+  // `index` is among the `volume_count` volumes that the keyspace will have.
+  static std::string find_key(const std::string& prefix, uint32_t index, uint32_t volume_count = 2) {
+    for (int number = 0;; ++number) {
+      std::string key = fmt::format(fmt::runtime(prefix), number);
+      if (get_volume_index(key, volume_count) == index) return key;
+    }
+  }
+
+  Result<v1::ChangeResponse> request_split(uint32_t volume_count, const std::string& keyspace = "north") {
+    v1::SplitKeyspaceRequest request;
+    request.set_name(keyspace);
+    request.set_volume_count(volume_count);
+    Client& client = get_cluster().add_client(kSouth, get_cluster().list_nodes(kSouth));
+    return get_scenario().wait_for_call<v1::ChangeResponse>(
+        [&](auto done) { client.call_admin<v1::ChangeResponse>("SplitKeyspace", request, {}, done); });
+  }
+
+  size_t count_volumes() { return get_map().list_keyspace_volumes(*get_map().find_keyspace("north")).size(); }
+
+  // Returns in the revision that adds the last volume.
+  [[nodiscard]] bool start_split(uint32_t volume_count = 2) {
+    return request_split(volume_count) && wait_until([&] { return count_volumes() == volume_count; });
+  }
+
+  [[nodiscard]] bool wait_for_purges() {
+    return wait_until([&] {
+      return std::ranges::none_of(get_map().get_volumes(),
+                                  [](const auto& entry) { return entry.second.has_foreign_cells(); });
+    });
+  }
+
+  // The history checker does not know these records.
+  void write_records(const std::string& text) {
+    v1::CommitRequest request;
+    request.set_transaction_id(text);
+    for (int index = 0; index < kKeyCount; ++index) {
+      const std::string key = fmt::format("north/scan/{:02}", index);
+      add_put(request, key, records_[key] = text);
+    }
+    ASSERT_TRUE(is_committed(get_scenario().wait_for_call<v1::CommitResponse>(
+        [&](auto done) { get_client().commit(request, {}, done); })));
+  }
+
+  Result<v1::ScanResponse> read_page(const v1::ScanRequest& request, Client* client = nullptr) {
+    return get_scenario().wait_for_call<v1::ScanResponse>(
+        [&](auto done) { (client != nullptr ? *client : get_client()).scan(request, {}, done); });
+  }
+
+  // Follows the page tokens, and expects no key twice.
+  Result<Records> scan_records(v1::ScanRequest request, Client* client = nullptr) {
+    Records records;
+    do {
+      const Result<v1::ScanResponse> page = read_page(request, client);
+      if (!page) return tl::unexpected(page.error());
+      for (const v1::Record& record : page->records())
+        EXPECT_TRUE(records.emplace(record.key(), record.value().text()).second) << record.key();
+      request.set_page_token(page->next_page_token());
+    } while (!request.page_token().empty());
+    return records;
+  }
+
+  static v1::ScanRequest make_scan(const std::string& page_token = "") {
+    v1::ScanRequest request;
+    request.set_prefix("north/scan/");
+    request.set_limit(kKeyCount / 3);
+    request.set_page_token(page_token);
+    return request;
+  }
+
+  std::vector<std::string> open_partitions(uint32_t count) {
+    v1::ScanRequest request = make_scan();
+    request.set_partition_count(count);
+    const v1::ScanResponse response = read_page(request).value();
+    return {response.partition_tokens().begin(), response.partition_tokens().end()};
+  }
+
+  void read_feed(FeedChecker& feed, const std::string& prefix, Timestamp version = 0) {
+    v1::ReadChangesRequest request;
+    request.set_prefix(prefix);
+    for (int count = 0; feed.token.empty() || feed.complete_version < version; ++count) {
+      ASSERT_LT(count, 100);
+      request.set_token(feed.token);
+      const auto page = get_scenario().wait_for_call<v1::ReadChangesResponse>(
+          [&](auto done) { get_client().read_changes(request, {}, done); });
+      ASSERT_TRUE(page) << page.error().message;
+      feed.add_page(*page);
+      run_for(100ms);
+    }
+  }
+
+  // Returns a node that owns nothing, and whose map stays as it is.
+  NodeId freeze_map_of_one_node() {
+    const NodeId node = find_coordinator();
+    get_cluster().get_disk(node).fail();
+    run_for(3s);
+    EXPECT_TRUE(wait_for_full_redundancy());
+    map_fault_ = drop_messages(Message::kMapUpdate, {node});
+    return node;
+  }
+
+  Client& get_client() { return *(client_ != nullptr ? client_ : client_ = &get_cluster().add_client(kSouth)); }
+
+  const std::string parent_key_ = find_key("north/x{}", 0);
+  const std::string child_key_ = find_key("north/x{}", 1);
+  Records records_;
+  FaultId map_fault_ = 0;
+  Client* client_ = nullptr;
+};
+
+TEST_F(VolumeSplitTest, RoutesFollowTheDocumentedFormula) {
+  ASSERT_TRUE(start_split(8));
+  std::map<uint32_t, VolumeId> volumes;
+  for (int number = 0; number < 200; ++number) {
+    const std::string key = fmt::format("north/{}", number);
+    const VolumeId volume = get_map().find_key_volume(key);
+    EXPECT_EQ(volumes.try_emplace(get_volume_index(key, 8), volume).first->second, volume) << key;
+  }
+  EXPECT_THAT(std::vector(std::views::values(volumes).begin(), std::views::values(volumes).end()),
+              testing::UnorderedElementsAreArray(get_map().list_keyspace_volumes(*get_map().find_keyspace("north"))));
+}
+
+TEST_F(VolumeSplitTest, RefusesOtherVolumeCounts) {
+  for (const uint32_t count : {0U, 3U, 65536U, 1U << 31})
+    EXPECT_THAT(request_split(count).error().message, testing::HasSubstr("1 times a power of two, up to 32768"));
+  EXPECT_EQ(request_split(2, "east").error().code, ErrorCode::kNotFound);
+  for (int repetition = 0; repetition < 2; ++repetition) ASSERT_TRUE(request_split(4));
+  EXPECT_EQ(get_target_volume_count(*get_map().find_keyspace("north")), 4);
+  EXPECT_FALSE(request_split(2));
+}
+
+TEST_F(VolumeSplitTest, CommitsOnlyPause) {
+  ASSERT_TRUE(request_split(4));
+  Duration max_latency{};
+  for (int index = 0; count_volumes() < 4 || !get_cluster().is_fully_redundant(); ++index) {
+    const Time start_time = get_scenario().get_world().now();
+    // Without a client's resends.
+    const PendingCommit commit = start_single_call(
+        make_increments(fmt::format("add-{}", index), {"north/sum/a", "north/sum/b", "north/sum/c"}), 1 + (index % 6), 3s);
+    ASSERT_TRUE(wait_for_commit(commit));
+    max_latency = std::max(max_latency, get_scenario().get_world().now() - start_time);
+  }
+  EXPECT_LT(max_latency, 150ms);
+}
+
+TEST_F(VolumeSplitTest, ResendsFindTheirOutcomes) {
+  std::vector<std::pair<v1::CommitRequest, Timestamp>> commits;
+  for (int index = 0; index < 16; ++index) {
+    v1::CommitRequest request = make_increments(fmt::format("fee-{}", index), {child_key_});
+    if (index % 2 == 0) request.set_outcome_key(fmt::format("north/office{}", index));
+    commits.emplace_back(request, get_scenario().commit(request).value().version());
+  }
+  ASSERT_TRUE(start_split(4) && wait_for_purges());
+  for (const auto& [request, version] : commits) EXPECT_EQ(get_scenario().commit(request).value().version(), version);
+  EXPECT_EQ(read_value(child_key_).integer(), 5 * commits.size());
+  // Both volumes keep the other's outcomes until they expire, and a backup must get each once.
+  v1::ScanRequest request;
+  request.set_outcome_keyspace("north");
+  EXPECT_EQ(scan_records(request).value().size(), commits.size());
+}
+
+TEST_F(VolumeSplitTest, S3_RecordThatTheParentHasNotLoggedReachesBothVolumes) {
+  const FaultId decisions = drop_messages(Message::kDecision);
+  ASSERT_TRUE(commit_at(find_coordinator(), make_increments("both", {parent_key_, child_key_})));
+  // The parent applies the record and reports it, while the child has not asked for it yet.
+  const FaultId barrier = drop_selected_messages([](const Message& message) {
+    return std::ranges::count(message.barrier_request().volumes(), kChild) > 0;
+  });
+  ASSERT_TRUE(start_split());
+  get_network().remove_fault(decisions);
+  run_for(100ms);
+  ASSERT_TRUE(fail_owner(1));
+  run_for(3s);
+  get_network().remove_fault(barrier);
+  EXPECT_EQ(read_value(parent_key_).integer(), 5);
+  EXPECT_EQ(read_value(child_key_).integer(), 5);
+}
+
+TEST_F(VolumeSplitTest, S3_NextOwnerOfTheLogDeliversToBothVolumes) {
+  const NodeId coordinator = find_coordinator();
+  const FaultId decisions = drop_messages(Message::kDecision);
+  ASSERT_TRUE(commit_at(coordinator, make_increments("both", {parent_key_, child_key_})));
+  const FaultId barrier = drop_messages(Message::kBarrierRequest);
+  ASSERT_TRUE(start_split());
+  cut_power({coordinator});
+  run_for(3s);
+  for (const FaultId fault : {decisions, barrier}) get_network().remove_fault(fault);
+  EXPECT_EQ(read_value(child_key_).integer(), 5);
+}
+
+TEST_F(VolumeSplitTest, S3_LastCopyOfTheChildShowsTheRecord) {
+  drop_messages(Message::kDecision);
+  ASSERT_TRUE(commit_at(find_coordinator(), make_put("put", child_key_, "acknowledged")));
+  run_for(1s);
+  drop_messages(Message::kBarrierRequest);
+  ASSERT_TRUE(start_split());
+  run_for(1s);
+  for (const NodeId node : list_other_nodes(get_owner(kChild))) get_cluster().get_disk(node).fail();
+  run_for(5s);
+  // The read may fail, since not every log has a copy on that disk.
+  if (const Result<v1::Record> record = get_scenario().get(child_key_))
+    EXPECT_EQ(record->value().text(), "acknowledged");
+}
+
+TEST_F(VolumeSplitTest, S4_ParentIgnoresRequestsOfAnOutdatedMap) {
+  ASSERT_TRUE(put_text("old", child_key_));
+  const NodeId node = freeze_map_of_one_node();
+  ASSERT_TRUE(start_split());
+  ASSERT_TRUE(put_text("new", child_key_, &get_scenario().add_client(list_other_nodes(node))));
+  RecordingClient& client = get_scenario().add_client({node});
+  const Result<v1::Record> record = get_scenario().get(child_key_, 2s, &client);
+  EXPECT_FALSE(record) << record->ShortDebugString();
+
+  // Requests that are waiting when the map arrives go to the child.
+  const PendingCommit commit = start_single_call(make_increments("add", {find_key("north/sum/{}", 1)}), node, 3s);
+  std::optional<Result<v1::GetResponse>> response;
+  client.get({child_key_}, {}, [&](Result<v1::GetResponse> result) { response = std::move(result); });
+  run_for(200ms);
+  get_network().remove_fault(map_fault_);
+  EXPECT_TRUE(wait_for_commit(commit));
+  ASSERT_TRUE(wait_until([&] { return response.has_value(); }));
+  EXPECT_EQ(response->value().records(0).value().text(), "new");
+}
+
+TEST_F(VolumeSplitTest, S5_ScanOfAnOutdatedMapMissesNoRecord) {
+  write_records("old");
+  Client& client = get_cluster().add_client(kNorth, {freeze_map_of_one_node()});
+  ASSERT_TRUE(start_split() && wait_for_purges());
+  v1::ScanRequest request = make_scan();
+  request.set_limit(kKeyCount);
+  std::optional<Result<v1::ScanResponse>> page;
+  client.scan(request, {}, [&](Result<v1::ScanResponse> result) { page = std::move(result); });
+  run_for(200ms);
+  get_network().remove_fault(map_fault_);
+  ASSERT_TRUE(wait_until([&] { return page.has_value(); }));
+  EXPECT_EQ(page->value().records_size(), kKeyCount);
+}
+
+// The purge reads the disk in the background.
+class SlowPurgeTest : public VolumeSplitTest {
+ protected:
+  void SetUp() override { start_cluster({.scrub_interval = 2400h, .disk = {.background_read_delay = 2s}}); }
+};
+
+TEST_F(SlowPurgeTest, S5_ScanOmitsForeignCells) {
+  write_records("old");
+  ASSERT_TRUE(start_split());
+  write_records("new");
+  v1::ScanRequest request = make_scan();
+  request.set_limit(2 * kKeyCount);
+  EXPECT_EQ(scan_records(request).value(), records_);
+}
+
+TEST_F(VolumeSplitTest, S5_SnapshotOutlastsSplitsPurgesAndRestarts) {
+  write_records("old");
+  const Records snapshot = records_;
+  const v1::ScanRequest request = make_scan(open_partitions(1).at(0));
+  ASSERT_TRUE(start_split(4) && wait_for_purges());
+  // The parent's log has only the purge for the children's keys.
+  write_records("new");
+  EXPECT_EQ(scan_records(request).value(), snapshot);
+  v1::ScanRequest unfinished = request;
+  unfinished.set_page_token(read_page(request).value().next_page_token());
+  for (const DiskId disk : {get_owner(), get_south_member()}) {
+    restart({disk});
+    ASSERT_TRUE(wait_for_full_redundancy());
+    run_for(4s);
+    ASSERT_TRUE(read_page(unfinished));
+  }
+  EXPECT_EQ(scan_records(request).value(), snapshot);
+}
+
+TEST_F(VolumeSplitTest, S6_PartitionsKeepTheirKeys) {
+  write_records("old");
+  ASSERT_TRUE(start_split(4));
+  const auto read_partitions = [&] {
+    std::vector<Records> partitions;
+    for (const std::string& token : open_partitions(3)) partitions.push_back(scan_records(make_scan(token)).value());
+    return partitions;
+  };
+  const std::vector<Records> partitions = read_partitions();
+  EXPECT_EQ(partitions[0].size() + partitions[1].size() + partitions[2].size(), kKeyCount);
+  ASSERT_TRUE(start_split(16));
+  EXPECT_EQ(read_partitions(), partitions);
+}
+
+TEST_F(VolumeSplitTest, S7_FeedsContinueFromBeforeTheSplits) {
+  const std::string tag = find_key("north/{{{}}}/", 3, 4);
+  FeedChecker feed;
+  FeedChecker tag_feed;
+  read_feed(feed, "");
+  read_feed(tag_feed, tag);
+  std::vector<std::string> keys{tag + "sum", "south/sum"};
+  for (uint32_t index = 0; index < 4; ++index) keys.push_back(find_key("north/sum{}", index, 4));
+  Timestamp version = 0;
+  for (const uint32_t volume_count : {1, 2, 4}) {
+    ASSERT_TRUE(start_split(volume_count));
+    version = get_scenario().commit(make_increments(fmt::format("add-{}", volume_count), keys)).value().version();
+    wait_for_volume_logs();
+  }
+  read_feed(feed, "", version);
+  read_feed(tag_feed, tag, version);
+  EXPECT_EQ(feed.versions.size(), 3 * keys.size());
+  EXPECT_EQ(tag_feed.versions.size(), 3);
+  for (const std::string& key : keys) EXPECT_EQ(feed.records[key].value().integer(), 15) << key;
+}
+
+TEST_F(VolumeSplitTest, S7_PageThatBeganBeforeTheSplitDoesNotPassIt) {
+  FeedChecker feed;
+  read_feed(feed, "north/");
+  const FaultId reads = hold_messages(Message::kChangeRead);
+  v1::ReadChangesRequest request;
+  request.set_prefix("north/");
+  request.set_token(feed.token);
+  ASSERT_TRUE(request_split(2));
+  std::optional<Result<v1::ReadChangesResponse>> page;
+  get_client().read_changes(request, {.timeout = 10s}, [&](auto result) { page = std::move(result); });
+  ASSERT_TRUE(wait_until([&] { return count_volumes() == 2; }));
+  // The child's log gets more entries than the parent's position covers, and the reverse.
+  Timestamp version = 0;
+  for (const std::string& key : {child_key_, parent_key_, parent_key_}) {
+    version = get_scenario().commit(make_increments("", {key})).value().version();
+    wait_for_volume_logs();
+  }
+  get_network().remove_fault(reads);
+  ASSERT_TRUE(wait_until([&] { return page.has_value(); }));
+  feed.add_page(page->value());
+  for (int count = 0; count < 2; ++count) {
+    request.set_token(feed.token);
+    read_feed(feed, "north/", version);
+  }
+  EXPECT_EQ(feed.versions.size(), 3);
+}
+
+TEST_F(VolumeSplitTest, KeyspaceDoublesOnceForEachGrowth) {
+  const auto set_percent = [&](VolumeId volume, uint32_t percent) {
+    for (Disk& disk : get_cluster().get_disks()) disk.set_volume_percent(volume, percent);
+    run_for(5s);
+  };
+  set_percent(1, 5);
+  EXPECT_EQ(count_volumes(), 1);
+  set_percent(1, 6);
+  EXPECT_EQ(count_volumes(), 2);
+  // The sizes include the foreign cells until their tables are compacted.
+  set_percent(kChild, 6);
+  EXPECT_EQ(count_volumes(), 2);
+  for (const VolumeId volume : {1U, kChild}) set_percent(volume, 3);
+  // As from one huge tag.
+  set_percent(1, 20);
+  EXPECT_EQ(count_volumes(), 2);
+  set_percent(kChild, 6);
+  EXPECT_EQ(count_volumes(), 4);
+}
+
+// The parameter is the time from the split's revision to the fault.
+class InterruptedSplitTest : public VolumeSplitTest, public testing::WithParamInterface<Duration> {
+ protected:
+  void SetUp() override {
+    start_cluster({.seed = static_cast<uint64_t>(GetParam() / 1ms),
+                   .scrub_interval = 24h,
+                   .disk = {.sync_latency = 4ms, .write_latency = 4ms, .flush_interval = 60s}});
+    write_records("old");
+    start_workload({.client_count = 3, .max_think_time = 20ms});
+    base_map_ = get_map().make_complete_update();
+    ASSERT_TRUE(start_split());
+    run_for(GetParam());
+  }
+
+  void expect_records() {
+    ASSERT_TRUE(wait_for_full_redundancy());
+    ASSERT_TRUE(put_text("written", child_key_));
+    EXPECT_EQ(scan_records(make_scan()).value(), records_);
+  }
+
+  wire::MapUpdate base_map_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Delays, InterruptedSplitTest,
+                         testing::Values<Duration>(1ms, 8ms, 15ms, 30ms, 60ms, 70ms, 80ms, 120ms));
+
+TEST_P(InterruptedSplitTest, S1_BlackoutLosesNothing) {
+  cut_power(get_cluster().list_nodes());
+  run_for(1s);
+  get_cluster().heal();
+  expect_records();
+}
+
+TEST_P(InterruptedSplitTest, S2_LossOfTheOwnersSiteLosesNothing) {
+  cut_power(get_cluster().list_peers(kNorth));
+  get_scenario().require_progress(kFailoverTimeout);
+  EXPECT_EQ(scan_records(make_scan()).value(), records_);
+}
+
+TEST_P(InterruptedSplitTest, ForcedRecoveryOfAnEarlierMapRegainsTheSplit) {
+  cut_power(get_cluster().list_peers());
+  ClusterMap map;
+  ASSERT_TRUE(map.apply(base_map_));
+  get_cluster().get_metadata().replace_map(make_recovered_map(map, {}, 3, 0));
+  // Disks report their inventories one after another, perhaps before any node with a later outline does.
+  const std::vector<PeerId> peers = get_cluster().list_peers();
+  for (const PeerId peer : std::views::reverse(peers)) {
+    get_cluster().start(peer);
+    run_for(500ms);
+  }
+  expect_records();
+}
+
+}  // namespace
+}  // namespace twinstore::sim
