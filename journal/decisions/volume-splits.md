@@ -1,0 +1,32 @@
+# Splitting volumes
+
+A keyspace refused writes at its volume count times half a disk, whatever nodes it gained (G1). [docs/growth.md](../../docs/growth.md) describes the result, and
+[docs/guarantees.md](../../docs/guarantees.md#splits) its rules.
+
+## Decision
+
+A split is an owner move whose successor is two volumes. One revision copies the row, with its history, and gives both a new tenure. Recovery, leases, fencing and the takeover of
+commit-log records then need no new case: each volume is a legal successor of the parent. There is no state between "not split" and "split" in the map, so nothing has to be rolled back.
+
+Parent and child may keep different prefixes of the parent's uncommitted entries, if one of them fails over during the split. That is harmless, because a commit log holds those transactions and
+delivers them to both (S3). Any write path that bypasses the commit logs must hold up the split (S8).
+
+| Option | Why not |
+|---|---|
+| Freeze the parent, log a split entry, fork at that index, and then publish the child | Three states and a rollback. A controller quorum that is lost after the freeze blocks writes, which otherwise need none. |
+| Two new ids, and a retired parent | Every token, record and outcome would name a volume that is gone. With a surviving parent, half of them stay right, and old snapshots stay where they are. |
+| Copy the child's keys to a new volume, with dual writes | Twice the space, a copy across the link or one per site, and a second replication protocol. |
+| A whole keyspace in one revision | Its slowest volume would hold up all, every disk would fork all its copies in one pause, and the purges' space would have no bound. |
+| Drop foreign keys in compactions | Copies would differ at equal indexes, so scrubs, snapshots, chunks and salvages would each need the filter. Deleting through the log costs the keys' suffixes on the link. |
+| Key ranges or consistent hashing | Released clients compute hash modulo count. |
+
+## Automatic doubling
+
+It needs most volumes to be large, because one huge tag would otherwise double a keyspace up to the id limit. A volume's size counts again only after it has changed by a quarter since the split,
+because foreign cells stay in the reported size until their tables are compacted.
+
+## What went wrong
+
+- A backup resumes a partition on a new snapshot. With partitions by index modulo count, a split moved keys between partitions, and a resumed base would have lacked them (S6). Found by reading the backup.
+- Splits first waited for restores. Seeds with an abandoned restore then never finished their splits. Restores route each commit by the present map, so the wait was dropped.
+- Punching a hole for one volume would destroy the other's value in a shared file. The reclaimer punches only what all linking generations have released.
