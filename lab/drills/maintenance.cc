@@ -89,6 +89,35 @@ class MaintenanceRun {
     });
   }
 
+  // Doubles every keyspace, and returns when the foreign cells are deleted.
+  void split_keyspaces() {
+    const v1::GetStatusResponse before = get_value_or_throw(drill_.get_cluster().get_status());
+    std::map<std::string, uint32_t> volume_counts;
+    for (const v1::VolumeStatus& volume : before.volumes()) ++volume_counts[volume.keyspace()];
+    const uint64_t link_bytes = count_link_bytes();
+    drill_.begin_phase("split");
+    for (const auto& [keyspace, count] : volume_counts) {
+      v1::SplitKeyspaceRequest request;
+      request.set_name(keyspace);
+      request.set_volume_count(2 * count);
+      apply_change("SplitKeyspace", request);
+    }
+    uint64_t peak_bytes = 0;
+    const Duration duration = drill_.wait_for_status("the splits", [&](const v1::GetStatusResponse& status) {
+      peak_bytes = std::max(peak_bytes, sum_used_bytes(status));
+      return status.volumes_size() == 2 * before.volumes_size() &&
+             std::ranges::count(status.findings(), "KEYSPACES_SPLITTING", &v1::HealthFinding::code) == 0;
+    });
+    const uint64_t split_link_bytes = count_link_bytes();
+    drill_.begin_phase("steady");
+    drill_.run_for(duration);
+    drill_.report_figure("split_duration_s", convert_to_seconds(duration));
+    drill_.report_figure("split_link_mb", static_cast<double>(split_link_bytes - link_bytes) / 1e6);
+    drill_.report_figure("steady_link_mb", static_cast<double>(count_link_bytes() - split_link_bytes) / 1e6);
+    drill_.report_figure("initial_disk_mb", static_cast<double>(sum_used_bytes(before)) / 1e6);
+    drill_.report_figure("peak_disk_mb", static_cast<double>(peak_bytes) / 1e6);
+  }
+
   // Stops the workload.
   void report_results() {
     drill_.get_workload().stop();
@@ -108,6 +137,17 @@ class MaintenanceRun {
   }
 
  private:
+  [[nodiscard]] uint64_t count_link_bytes() const {
+    const LinkState& link = drill_.get_cluster().get_link();
+    return link.get_byte_count(0) + link.get_byte_count(1);
+  }
+
+  static uint64_t sum_used_bytes(const v1::GetStatusResponse& status) {
+    uint64_t bytes = 0;
+    for (const v1::DiskStatus& disk : status.disks()) bytes += disk.used_bytes();
+    return bytes;
+  }
+
   void apply_change(std::string_view method, const google::protobuf::Message& request) {
     const auto response = get_value_or_throw(
         drill_.get_cluster().get_client().call_admin<v1::ChangeResponse>(method, request, {.timeout = 30s}));
@@ -227,6 +267,12 @@ void run_hardware_changes(Drill& drill) {
   run.report_results();
 }
 
+void run_splits(Drill& drill) {
+  MaintenanceRun run(drill);
+  run.split_keyspaces();
+  run.report_results();
+}
+
 }  // namespace
 
 DrillDefinition define_maintenance_drill() {
@@ -236,7 +282,8 @@ DrillDefinition define_maintenance_drill() {
       .scenarios = {{"rolling-restart", run_rolling_restart},
                     {"site-drain", run_site_drain},
                     {"ownership-moves", run_ownership_moves},
-                    {"hardware-changes", run_hardware_changes}}};
+                    {"hardware-changes", run_hardware_changes},
+                    {"splits", run_splits}}};
   drill.defaults.workload.preload_bytes = 50'000'000;
   return drill;
 }

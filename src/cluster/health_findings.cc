@@ -164,7 +164,8 @@ void add_service_findings(const ClusterMap& map, const StatusEvidence& evidence,
                       [&](const auto& volume) { return map.get_volume(volume.id()).size() == size; });
   };
   constexpr const char* kLargeVolumeAction =
-      "Run `twinstore keyspace split`. If one tag holds their records, use more tags, delete some, or use larger disks.";
+      "Run `twinstore keyspace split`. If one tag holds their records, use more tags, delete some, or use "
+      "larger disks.";
   add_name_finding(status, "VOLUMES_FULL", v1::HEALTH_CRITICAL,
                    "Volumes that are too large, and take only reads and deletions", kLargeVolumeAction,
                    list_volumes_of_size(wire::VOLUME_SIZE_FULL));
@@ -515,11 +516,16 @@ void add_backup_findings(const ClusterMap& map, const StatusEvidence& evidence,
 }
 
 void add_split_finding(const ClusterMap& map, v1::GetStatusResponse& status) {
-  add_name_finding(status, "KEYSPACES_SPLITTING", v1::HEALTH_OK, "Keyspaces with volumes that have yet to split",
+  const auto is_unfinished = [&](VolumeId id) {
+    const wire::VolumeInfo* volume = map.find_volume(id);
+    return volume == nullptr || volume->has_foreign_cells() || map.is_split_pending(id);
+  };
+  add_name_finding(status, "KEYSPACES_SPLITTING", v1::HEALTH_OK,
+                   "Keyspaces with volumes that have yet to finish a split",
                    "None. A volume splits when its copies are in sync and their disks have room.",
                    list_names(map.get_settings().keyspaces(), [&](const wire::KeyspaceInfo& keyspace) {
                      return keyspace.split_count() > 0 &&
-                            map.list_keyspace_volumes(keyspace).size() < get_target_volume_count(keyspace);
+                            std::ranges::any_of(map.list_keyspace_volumes(keyspace), is_unfinished);
                    }));
 }
 

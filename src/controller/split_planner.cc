@@ -34,7 +34,8 @@ class SplitPlan {
     for (const auto& [id, volume] : map_.get_volumes()) {
       if (volume.has_foreign_cells()) {
         const bool is_purged = std::ranges::count(get_owner_report(volume).purged_volumes(), id) > 0;
-        is_purged ? edit_row(id).clear_has_foreign_cells() : add_purging_copies(volume, 1, volume.split_bytes());
+        is_purged ? edit_row(id).clear_has_foreign_cells()
+                  : add_purging_copies(volume, 1, volume.split_bytes());
       } else if (volume.split_bytes() != 0 && has_changed_size(volume)) {
         edit_row(id).clear_split_bytes();
       }
@@ -131,7 +132,7 @@ class SplitPlan {
     if (changed_rows_.contains(volume.id()) || volume.has_foreign_cells() || next_id_ > kMaxVolumeId ||
         volume.activated_epoch() != volume.config().epoch() || volume.degraded_since_seconds() != 0 ||
         !volume.last_scrub().mismatched_disks().empty() ||
- std::ranges::count(get_owner_report(volume).splittable_volumes(), volume.id()) == 0)
+        std::ranges::count(get_owner_report(volume).splittable_volumes(), volume.id()) == 0)
       return false;
     const uint64_t bytes = find_volume_bytes(view_, volume).value_or(0);
     return std::ranges::all_of(volume.config().members(), [&](const wire::Member& member) {

@@ -27,7 +27,8 @@ SnapshotReader::SnapshotReader(const NodeContext& context, const SnapshotAddress
       next_call_id_(uint64_t{address.cursor_id} << 32) {
   sources_.reserve(plan.volumes.size());
   for (const VolumeId volume : plan.volumes)
-    sources_.push_back({.volume = volume, .share = context.map.get_key_share(volume, plan.get_last_volume())});
+    sources_.push_back(
+        {.volume = volume, .share = context.map.get_key_share(volume, plan.get_last_volume())});
 }
 
 void SnapshotReader::start_read(size_t source_index, std::optional<int> record_index, wire::ScanRead read) {

@@ -118,7 +118,9 @@ class VolumeSplitTest : public CommitLogTest {
     return node;
   }
 
-  Client& get_client() { return *(client_ != nullptr ? client_ : client_ = &get_cluster().add_client(kSouth)); }
+  Client& get_client() {
+    return *(client_ != nullptr ? client_ : client_ = &get_cluster().add_client(kSouth));
+  }
 
   const std::string parent_key_ = find_key("north/x{}", 0);
   const std::string child_key_ = find_key("north/x{}", 1);
@@ -135,13 +137,15 @@ TEST_F(VolumeSplitTest, RoutesFollowTheDocumentedFormula) {
     const VolumeId volume = get_map().find_key_volume(key);
     EXPECT_EQ(volumes.try_emplace(get_volume_index(key, 8), volume).first->second, volume) << key;
   }
-  EXPECT_THAT(std::vector(std::views::values(volumes).begin(), std::views::values(volumes).end()),
-              testing::UnorderedElementsAreArray(get_map().list_keyspace_volumes(*get_map().find_keyspace("north"))));
+  EXPECT_THAT(
+      std::vector(std::views::values(volumes).begin(), std::views::values(volumes).end()),
+      testing::UnorderedElementsAreArray(get_map().list_keyspace_volumes(*get_map().find_keyspace("north"))));
 }
 
 TEST_F(VolumeSplitTest, RefusesOtherVolumeCounts) {
   for (const uint32_t count : {0U, 3U, 65536U, 1U << 31})
-    EXPECT_THAT(request_split(count).error().message, testing::HasSubstr("1 times a power of two, up to 32768"));
+    EXPECT_THAT(request_split(count).error().message,
+                testing::HasSubstr("1 times a power of two, up to 32768"));
   EXPECT_EQ(request_split(2, "east").error().code, ErrorCode::kNotFound);
   for (int repetition = 0; repetition < 2; ++repetition) ASSERT_TRUE(request_split(4));
   EXPECT_EQ(get_target_volume_count(*get_map().find_keyspace("north")), 4);
@@ -155,7 +159,8 @@ TEST_F(VolumeSplitTest, CommitsOnlyPause) {
     const Time start_time = get_scenario().get_world().now();
     // Without a client's resends.
     const PendingCommit commit = start_single_call(
-        make_increments(fmt::format("add-{}", index), {"north/sum/a", "north/sum/b", "north/sum/c"}), 1 + (index % 6), 3s);
+        make_increments(fmt::format("add-{}", index), {"north/sum/a", "north/sum/b", "north/sum/c"}),
+        1 + (index % 6), 3s);
     ASSERT_TRUE(wait_for_commit(commit));
     max_latency = std::max(max_latency, get_scenario().get_world().now() - start_time);
   }
@@ -170,7 +175,8 @@ TEST_F(VolumeSplitTest, ResendsFindTheirOutcomes) {
     commits.emplace_back(request, get_scenario().commit(request).value().version());
   }
   ASSERT_TRUE(start_split(4) && wait_for_purges());
-  for (const auto& [request, version] : commits) EXPECT_EQ(get_scenario().commit(request).value().version(), version);
+  for (const auto& [request, version] : commits)
+    EXPECT_EQ(get_scenario().commit(request).value().version(), version);
   EXPECT_EQ(read_value(child_key_).integer(), 5 * commits.size());
   // Both volumes keep the other's outcomes until they expire, and a backup must get each once.
   v1::ScanRequest request;
@@ -231,7 +237,8 @@ TEST_F(VolumeSplitTest, S4_ParentIgnoresRequestsOfAnOutdatedMap) {
   EXPECT_FALSE(record) << record->ShortDebugString();
 
   // Requests that are waiting when the map arrives go to the child.
-  const PendingCommit commit = start_single_call(make_increments("add", {find_key("north/sum/{}", 1)}), node, 3s);
+  const PendingCommit commit =
+      start_single_call(make_increments("add", {find_key("north/sum/{}", 1)}), node, 3s);
   std::optional<Result<v1::GetResponse>> response;
   client.get({child_key_}, {}, [&](Result<v1::GetResponse> result) { response = std::move(result); });
   run_for(200ms);
@@ -294,7 +301,8 @@ TEST_F(VolumeSplitTest, S6_PartitionsKeepTheirKeys) {
   ASSERT_TRUE(start_split(4));
   const auto read_partitions = [&] {
     std::vector<Records> partitions;
-    for (const std::string& token : open_partitions(3)) partitions.push_back(scan_records(make_scan(token)).value());
+    for (const std::string& token : open_partitions(3))
+      partitions.push_back(scan_records(make_scan(token)).value());
     return partitions;
   };
   const std::vector<Records> partitions = read_partitions();
@@ -314,7 +322,8 @@ TEST_F(VolumeSplitTest, S7_FeedsContinueFromBeforeTheSplits) {
   Timestamp version = 0;
   for (const uint32_t volume_count : {1, 2, 4}) {
     ASSERT_TRUE(start_split(volume_count));
-    version = get_scenario().commit(make_increments(fmt::format("add-{}", volume_count), keys)).value().version();
+    version =
+        get_scenario().commit(make_increments(fmt::format("add-{}", volume_count), keys)).value().version();
     wait_for_volume_logs();
   }
   read_feed(feed, "", version);

@@ -20,8 +20,10 @@ class ForkTest : public StoreFixture {
   void SetUp() override {
     options_.reclaim_interval = 50ms;
     restart_process();
-    for (int index = 0; index < kPhotoCount; ++index) cells_[get_photo_key(index)] = generate_bytes(index, kPhotoBytes);
-    for (int index = 0; index < 4000; ++index) cells_[fmt::format("record{}", index)] = generate_bytes(index, 1000);
+    for (int index = 0; index < kPhotoCount; ++index)
+      cells_[get_photo_key(index)] = generate_bytes(index, kPhotoBytes);
+    for (int index = 0; index < 4000; ++index)
+      cells_[fmt::format("record{}", index)] = generate_bytes(index, 1000);
     cells_[kExpiringKeyPrefix + std::string("id")] = encode_integer(UINT64_MAX) + "outcome";
     write_cells(kParent.volume, cells_);
     // The fork has to flush this one.
@@ -33,13 +35,15 @@ class ForkTest : public StoreFixture {
 
   void write_unflushed(CellSpace space, const CellMap& cells) {
     wait_for_task([&](Task done) {
-      get_store().write({.space = space, .cells = make_cell_list(cells), .header = "header"}, std::move(done));
+      get_store().write({.space = space, .cells = make_cell_list(cells), .header = "header"},
+                        std::move(done));
     });
   }
 
   void fork_cells(CellSpace source = kParent, CellSpace target = kChild) {
     wait_for_task([&](Task done) {
-      get_store().fork_cells(source, {.space = target, .header = "child", .applied_index = 9}, std::move(done));
+      get_store().fork_cells(source, {.space = target, .header = "child", .applied_index = 9},
+                             std::move(done));
     });
   }
 

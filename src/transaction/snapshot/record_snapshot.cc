@@ -162,7 +162,8 @@ void RecordSnapshot::read(NodeId sender, const wire::ScanRead& read,
   });
 }
 
-std::shared_ptr<const RecordTotals> RecordSnapshot::add_cell_consumer(const wire::KeyShare& share, CellScan& scan) const {
+std::shared_ptr<const RecordTotals> RecordSnapshot::add_cell_consumer(const wire::KeyShare& share,
+                                                                      CellScan& scan) const {
   const auto consumer = std::make_shared<CellConsumer>(scan.max_count, scan.max_bytes, share);
   scan.max_count = std::min(scan.max_count, kMaxMergedCount);
   for (auto change = changes_.lower_bound(scan.start_key);
