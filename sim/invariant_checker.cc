@@ -334,7 +334,8 @@ void InvariantChecker::check_map_update(const wire::MapUpdate& update) {
   for (const wire::VolumeInfo& volume : update.volumes()) {
     const wire::VolumeConfig& config = volume.config();
     const Epoch previous = std::exchange(volumes_[volume.id()].epoch, config.epoch());
-    const bool is_forced_recovery = update.is_complete() && is_of_earlier_generation(volume, previous);
+    // The recovered map regains a lost child in a later revision.
+    const bool is_forced_recovery = (update.is_complete() || volume.has_origin()) && is_of_earlier_generation(volume, previous);
     if (!is_forced_recovery &&
         config.epoch() != previous + (config.revision() == update.revision() ? 1 : 0)) {
       world_.report_violation("map: volume {} went from epoch {} to {}", volume.id(), previous,

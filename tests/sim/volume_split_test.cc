@@ -49,7 +49,6 @@ class VolumeSplitTest : public CommitLogTest {
     });
   }
 
-  // The history checker does not know these records.
   void write_records(const std::string& text) {
     v1::CommitRequest request;
     request.set_transaction_id(text);
@@ -57,8 +56,7 @@ class VolumeSplitTest : public CommitLogTest {
       const std::string key = fmt::format("north/scan/{:02}", index);
       add_put(request, key, records_[key] = text);
     }
-    ASSERT_TRUE(is_committed(get_scenario().wait_for_call<v1::CommitResponse>(
-        [&](auto done) { get_client().commit(request, {}, done); })));
+    ASSERT_TRUE(is_committed(get_scenario().commit(request)));
   }
 
   Result<v1::ScanResponse> read_page(const v1::ScanRequest& request, Client* client = nullptr) {
@@ -230,7 +228,7 @@ TEST_F(VolumeSplitTest, S3_LastCopyOfTheChildShowsTheRecord) {
 TEST_F(VolumeSplitTest, S4_ParentIgnoresRequestsOfAnOutdatedMap) {
   ASSERT_TRUE(put_text("old", child_key_));
   const NodeId node = freeze_map_of_one_node();
-  ASSERT_TRUE(start_split());
+  ASSERT_TRUE(start_split() && wait_for_purges());
   ASSERT_TRUE(put_text("new", child_key_, &get_scenario().add_client(list_other_nodes(node))));
   RecordingClient& client = get_scenario().add_client({node});
   const Result<v1::Record> record = get_scenario().get(child_key_, 2s, &client);
