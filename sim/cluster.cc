@@ -21,7 +21,8 @@ Topology make_topology(const ClusterOptions& options) {
                     .keyspaces = options.keyspaces,
                     .settings = {.values = {.control = options.control,
                                             .scrub_interval = options.scrub_interval,
-                                            .outcome_retention = options.outcome_retention}}};
+                                            .outcome_retention = options.outcome_retention,
+                                            .splits_large_volumes = options.splits_large_volumes}}};
   DiskId disk_count = 0;
   for (const SiteId site : {kNorth, kSouth}) {
     for (uint32_t index = 0; index < options.nodes_per_site; ++index) {

@@ -50,6 +50,8 @@ struct ClusterOptions {
   Duration scrub_interval = 5s;
   // In hours that last `timestamp_sample_interval`.
   Duration outcome_retention = 24h;
+  // Off, because the scripted tests of disk space use a few volumes that fill their disks.
+  bool splits_large_volumes = false;
   Duration timestamp_sample_interval = kTimestampSampleInterval;
   NetworkOptions network;
   DiskOptions disk;

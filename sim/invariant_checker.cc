@@ -323,7 +323,8 @@ void InvariantChecker::inherit_history(VolumeId parent, VolumeId child) {
 
 void InvariantChecker::check_map_update(const wire::MapUpdate& update) {
   for (const wire::VolumeInfo& volume : update.volumes()) {
-    if (volume.has_origin() && !volumes_.contains(volume.id()))
+    // After a forced recovery, a split may reuse the id of a child that no node has seen.
+    if (volume.origin().revision() == update.revision() && volume.origin().epoch() == volume.config().epoch())
       inherit_history(volume.origin().parent(), volume.id());
   }
   const bool has_altered_cell = std::ranges::any_of(disks_, &Disk::has_altered_cell);
@@ -335,7 +336,8 @@ void InvariantChecker::check_map_update(const wire::MapUpdate& update) {
     const wire::VolumeConfig& config = volume.config();
     const Epoch previous = std::exchange(volumes_[volume.id()].epoch, config.epoch());
     // The recovered map regains a lost child in a later revision.
-    const bool is_forced_recovery = (update.is_complete() || volume.has_origin()) && is_of_earlier_generation(volume, previous);
+    const bool is_forced_recovery =
+        (update.is_complete() || volume.has_origin()) && is_of_earlier_generation(volume, previous);
     if (!is_forced_recovery &&
         config.epoch() != previous + (config.revision() == update.revision() ? 1 : 0)) {
       world_.report_violation("map: volume {} went from epoch {} to {}", volume.id(), previous,

@@ -358,7 +358,12 @@ TEST_F(VolumeSplitTest, S7_PageThatBeganBeforeTheSplitDoesNotPassIt) {
   EXPECT_EQ(feed.versions.size(), 3);
 }
 
-TEST_F(VolumeSplitTest, KeyspaceDoublesOnceForEachGrowth) {
+class AutomaticSplitTest : public VolumeSplitTest {
+ protected:
+  void SetUp() override { start_cluster({.splits_large_volumes = true}); }
+};
+
+TEST_F(AutomaticSplitTest, KeyspaceDoublesOnceForEachGrowth) {
   const auto set_percent = [&](VolumeId volume, uint32_t percent) {
     for (Disk& disk : get_cluster().get_disks()) disk.set_volume_percent(volume, percent);
     run_for(5s);
