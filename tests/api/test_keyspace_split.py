@@ -4,7 +4,7 @@ import os
 import subprocess
 import unittest
 
-from backup_test_case import BackupTestCase, wait_until
+from backup_test_case import BackupTestCase
 from maintenance_test_case import MaintenanceTestCase, Status, has_finding
 from twinstore import Add, Delete, Put
 
@@ -22,11 +22,14 @@ class SplitUnderLoadTest(SplitTestCase):
     lab_options = "--nodes-per-site 2 --disks-per-node 1 --disk-groups 2 --disk-mode modelled --volumes 3"
 
     def test_history_is_valid_across_splits_and_a_power_loss(self) -> None:
-        command = f"twinstore-lab workload --config {self.config_path} --duration-s 20 --rate 60 --preload-mb 5"
-        workload = self.enterContext(subprocess.Popen([*command.split(), "--history", "history"], cwd=self.directory))
-        self.addCleanup(workload.kill)
         count = count_volumes(self.wait_until_healthy(), "north")
-        wait_until(lambda: self.client.search("north/", limit=1).records, "the workload writes")
+        command = f"twinstore-lab workload --config {self.config_path} --history history --duration-s 12"
+        command += " --rate 100 --lookup-rate 100 --preload-mb 5"
+        workload = subprocess.Popen(command.split(), cwd=self.directory, stderr=subprocess.PIPE, text=True)
+        self.enterContext(workload)
+        self.addCleanup(workload.kill)
+        assert workload.stderr
+        self.assertTrue(any("running for" in line for line in workload.stderr))
         self.assertIn("times a power of two", self.run_command(f"keyspace split north --volumes {3 * count}", 1))
         for keyspace in ("north", "south", "state"):
             self.run_command(f"keyspace split {keyspace} --volumes {4 * count}")
@@ -36,7 +39,8 @@ class SplitUnderLoadTest(SplitTestCase):
         self.assertTrue(has_finding(self.get_status(), "KEYSPACES_SPLITTING"))
         self.inject_faults("start", "all")
         self.wait_for_volumes("state", 4 * count)
-        self.assertEqual(workload.wait(), 0)
+        log = workload.communicate()[1]
+        self.assertEqual(workload.returncode, 0, log)
         self.run_program("twinstore-lab", "check", "history")
 
 

@@ -36,9 +36,21 @@ std::set<uint64_t> list_request_hashes(const ClusterMap& map, const v1::CommitRe
   };
   add_operations(request.mutations());
   add_operations(request.conditions());
+  // Format 2 hashed each volume's operations together, and knew no splits.
+  std::vector<wire::Lock> parts;
+  const auto get_part = [&](const std::string& key) -> wire::Lock& {
+    const VolumeId volume = map.get_splits().get_root(map.find_key_volume(key));
+    const auto part = std::ranges::find(parts, volume, &wire::Lock::volume);
+    if (part != parts.end()) return *part;
+    parts.emplace_back().set_volume(volume);
+    return parts.back();
+  };
+  for (const v1::Mutation& mutation : request.mutations())
+    append_operation(*get_part(mutation.key()).mutable_mutations(), mutation);
+  for (const v1::Condition& condition : request.conditions())
+    append_operation(*get_part(condition.key()).mutable_conditions(), condition);
   uint64_t format2_hash = 0;
-  const wire::TransactionPlan plan = make_transaction_plan(map, request, {}, 0);
-  for (const wire::Lock& part : plan.parts())
+  for (const wire::Lock& part : parts)
     format2_hash = hash_bytes(part.conditions(), hash_bytes(part.mutations(), format2_hash));
   hashes.insert(format2_hash);
   return hashes;
