@@ -134,7 +134,7 @@ class MemberSelector {
   }
 
   [[nodiscard]] DiskId choose_lighter_disk(DiskId source, const DiskList& others) {
-    if (!context_.balancer) return 0;
+    if (!context_.balancer || volume_.has_foreign_cells()) return 0;
     return context_.balancer->move_copy(volume_, source, others, [&](DiskId disk) {
       return can_take_new_copy(disk, others) && has_room(disk, kRoomFraction);
     });
