@@ -50,6 +50,8 @@ VolumeId get_addressed_volume(const wire::PeerMessage& message) {
       return message.pending_writes_reply().volume();
     case wire::PeerMessage::kForwardedCommit:
       return message.forwarded_commit().log();
+    case wire::PeerMessage::kDirectCommit:
+      return message.direct_commit().log();
     case wire::PeerMessage::kStageRequest:
       return message.stage_request().volume();
     default:

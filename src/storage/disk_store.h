@@ -36,6 +36,9 @@ struct LogEntry {
   Payload payload;
 };
 
+// A request waits for an entry with this first byte, so it does not wait to share a sync.
+inline constexpr char kAwaitedEntryKind = 12;
+
 // Entries [first, last] of one epoch.
 struct LogRun {
   Epoch epoch = 0;

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/check.h"
 
@@ -14,10 +15,24 @@ namespace {
 constexpr size_t kMergeWidth = 8;
 constexpr uint64_t kMaxMergedBytes = uint64_t{32} << 20;
 constexpr uint64_t kInitialFlushBytes = uint64_t{256} << 10;
+// A smaller flush stays in one table, since the last level never merges neighbouring tables.
+constexpr uint64_t kMinAscendingFlushBytes = uint64_t{512} << 10;
+// Staged values, the value index and the ingestion count follow all records.
+constexpr std::string_view kEndRecordRow = "c\xff";
+static_assert(kEndRecordRow.front() == kCellKeyTag);
 // The state that an ingestion makes current.
 constexpr const char* kNextSuffix = ".next";
 
 bool is_data_loss(const auto& result) { return !result && result.error().code == ErrorCode::kDataLoss; }
+
+// Whether records from `row_key` on overlap no table. RocksDB then ingests them into the last level.
+bool follows_all_records(const TableSet* tables, std::string_view row_key) {
+  if (tables == nullptr) return true;
+  const std::shared_ptr<const TableLevels> levels = tables->get_levels();
+  return std::ranges::all_of(*levels | std::views::join, [&](const TableInfo& table) {
+    return table.last_key < row_key || table.first_key >= kEndRecordRow;
+  });
+}
 
 Result<uint64_t> read_ingestion_count(TableSet* tables) {
   if (tables == nullptr) return 0;
@@ -232,6 +247,10 @@ Result<> Generation::write_runs() {
   if (next.runs.empty() && next.header == durable_.header && next.base == durable_.base) return {};
 
   TableWriter table(context_, context_.flush_options, false);
+  // The records of an ascending load, such as a restore, get a table that no compaction rewrites.
+  TableWriter ascending_table(context_, context_.table_options, false);
+  std::optional<bool> is_ascending;
+  if (next.base || next.sum_run_bytes() < kMinAscendingFlushBytes) is_ascending = false;
   OutcomeWriter outcomes(context_, false);
   RowCursors cursors;
   for (const auto& run : next.runs) cursors.push_back(run->create_cursor(get_data_range()));
@@ -243,14 +262,19 @@ Result<> Generation::write_runs() {
       TWINSTORE_TRY_IO(table.add_row({row.key, kLastingDeletion}));
     } else if (row.value || tables_) {
       if (row.key.front() == kValueIndexTag) has_large_values_ = true;
-      TWINSTORE_TRY_IO(table.add_row(row));
+      if (!is_ascending) is_ascending = follows_all_records(tables_.get(), row.key);
+      TWINSTORE_TRY_IO((*is_ascending && row.key < kEndRecordRow ? ascending_table : table).add_row(row));
     }
   }
   std::vector<CellFile> tables;
-  if (!table.is_empty()) {
+  if (!ascending_table.is_empty()) {
+    TWINSTORE_TRY_IO(ascending_table.finish());
+    tables.push_back(ascending_table.get_file());
+  }
+  if (!table.is_empty() || !tables.empty()) {
     TWINSTORE_TRY_IO(add_ingestion_count(table));
     tables.push_back(table.get_file());
-    flush_bytes_ = ((3 * flush_bytes_) + table.get_file().size) / 4;
+    flush_bytes_ = ((3 * flush_bytes_) + table.get_file().size + ascending_table.get_file().size) / 4;
   }
   TWINSTORE_TRY_IO(outcomes.finish());
   OutcomeFiles files = *next.outcome_files;

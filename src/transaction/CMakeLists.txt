@@ -1,2 +1,3 @@
 add_twinstore_library(transaction twinstore_replication absl::btree absl::node_hash_map
-  SUBDIRECTORIES partner snapshot staging)
+  SUBDIRECTORIES direct partner snapshot staging)
+target_link_libraries(twinstore_transaction PRIVATE PkgConfig::zstd)

@@ -11,19 +11,6 @@ constexpr Duration kQueryInterval = 300ms;
 constexpr Duration kOverdueDuration = 1s;
 constexpr Duration kBlockedDuration = 3s;
 
-// A restore reads its range once the owners know of it, and that read waits for locked writes. So it sees
-// every write that passes this check while it holds its locks.
-Result<> check_restores(const ClusterMap& map, const wire::Lock& lock) {
-  const RestoreList& restores = map.get_settings().restores();
-  if (!may_restore_forbid_write(restores, lock.transaction_id())) return {};
-  for (const RecordOperation& mutation : decode_operations(lock.mutations())) {
-    if (Result<> allowed = check_restore_allows_write(restores, lock.transaction_id(), mutation.key);
-        !allowed)
-      return allowed;
-  }
-  return {};
-}
-
 void send_vote_message(const OwnerContext& owner, NodeId coordinator, VolumeId log, AttemptId attempt,
                        wire::PeerMessage& message) {
   const wire::VolumeConfig& config = owner.mirror.get_config();
@@ -42,6 +29,19 @@ void send_vote_message(const OwnerContext& owner, NodeId coordinator, VolumeId l
 }
 
 }  // namespace
+
+// A restore reads its range once the owners know of it, and that read waits for locked writes. So it sees
+// every write that passes this check while it holds its locks.
+Result<> check_restores(const ClusterMap& map, const wire::Lock& lock) {
+  const RestoreList& restores = map.get_settings().restores();
+  if (!may_restore_forbid_write(restores, lock.transaction_id())) return {};
+  for (const RecordOperation& mutation : decode_operations(lock.mutations())) {
+    if (Result<> allowed = check_restore_allows_write(restores, lock.transaction_id(), mutation.key);
+        !allowed)
+      return allowed;
+  }
+  return {};
+}
 
 Attempt::Attempt(OwnerContext& owner, CommitWriter& writer, Listener& listener, NodeId coordinator,
                  wire::Lock&& lock)

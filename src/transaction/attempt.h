@@ -78,6 +78,9 @@ class Attempt final : public LockRequest {
   } decision_;
 };
 
+// Fails if a restore forbids a mutation of `lock`. Call it while the locks are held.
+Result<> check_restores(const ClusterMap& map, const wire::Lock& lock);
+
 // Completes `vote` with its addresses.
 void send_vote(const OwnerContext& owner, NodeId coordinator, VolumeId log, AttemptId attempt,
                wire::Vote vote);

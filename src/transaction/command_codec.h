@@ -23,6 +23,9 @@ enum class CommandKind : uint8_t {
   // These two are no protobuf messages. See storage/value_spans.h and staging/staged_value.h.
   kValueTable = 10,
   kStagedValue = 11,
+  // Stands for the commands that compress_commands() was given.
+  kCompressed = 12,
+  kLoadState = 23,
   kForeignCellPurge = 24,
 };
 
@@ -35,14 +38,23 @@ inline void append_command(std::string& commands, CommandKind kind,
   message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(&commands[commands.size() - size]));
 }
 
-// Calls `visit` with each command's kind and serialized message, in order.
+// Returns one command of the kind kCompressed. `commands` has none.
+std::string compress_commands(std::string_view commands);
+std::string expand_commands(std::string_view message);
+
+// Calls `visit` with each command's kind and serialized message, in order. A message is valid only during its
+// call.
 template <typename Visitor>
-void visit_commands(std::string_view commands, Visitor visit) {
+void visit_commands(std::string_view commands, Visitor&& visit) {
   for (ByteReader reader(commands); !reader.get_remainder().empty();) {
     const CommandKind kind{reader.read_integer<uint8_t>()};
     const std::string_view message = reader.read_sized_bytes();
     TWINSTORE_CHECK(reader.is_valid());
-    visit(kind, message);
+    if (kind == CommandKind::kCompressed) {
+      visit_commands(expand_commands(message), visit);
+    } else {
+      visit(kind, message);
+    }
   }
 }
 

@@ -24,9 +24,22 @@ void CommitRouter::commit(RequestContext request, const v1::CommitRequest& body,
       make_transaction_plan(context_.map, body, options, clock_.generate_timestamp());
   if (request.trace != nullptr && !body.mutations().empty())
     plan.set_author(encode_author(context_.map, *request.trace));
-  start_call({.request = request,
-              .plan = std::make_shared<const wire::TransactionPlan>(std::move(plan)),
-              .done = std::move(done)});
+  PendingCommit commit{.request = request,
+                       .plan = std::make_shared<const wire::TransactionPlan>(std::move(plan)),
+                       .done = std::move(done)};
+  if (body.is_bulk_load() && direct_sender_.can_send(*commit.plan))
+    return start_direct_call(std::move(commit));
+  start_call(std::move(commit));
+}
+
+void CommitRouter::start_direct_call(PendingCommit commit) {
+  direct_sender_.send_commit(++next_call_id_, commit.request, commit.plan,
+                             [this, commit](wire::CommitResult result, bool is_unknown) mutable {
+                               commit.has_unknown_call = is_unknown;
+                               result.kind_case() == wire::CommitResult::KIND_NOT_SET
+                                   ? start_call(std::move(commit))
+                                   : finish_call(commit, result);
+                             });
 }
 
 Result<VolumeId> CommitRouter::choose_log() {
@@ -149,15 +162,20 @@ void CommitRouter::forward_commit(uint64_t call_id, PendingCommit& commit, bool 
 }
 
 void CommitRouter::handle_result(wire::CommitResult& result) {
+  if (direct_sender_.try_handle_result(result)) return;
   if (result.kind_case() == wire::CommitResult::KIND_NOT_SET) {
     const auto call = calls_.find(result.call_id());
     if (call != calls_.end() && call->second.is_probing) forward_commit(call->first, call->second, false);
     return;
   }
   const auto entry = calls_.extract(result.call_id());
-  if (entry.empty()) return;
-  PendingCommit& commit = entry.mapped();
+  if (!entry.empty()) finish_call(entry.mapped(), result);
+}
+
+void CommitRouter::finish_call(PendingCommit& commit, wire::CommitResult& result) {
   if (result.has_lock_timing()) trace_lock_timing(commit.request, result.lock_timing());
+  // This node's next transaction may follow before any heartbeat from the node that chose the version.
+  clock_.observe(result.response().version());
   if (result.has_response()) return commit.done(std::move(*result.mutable_response()), false);
   if (result.has_outcome()) {
     return reads_.report_outcome(commit.request, std::move(*result.mutable_outcome()),
@@ -184,6 +202,7 @@ void CommitRouter::fail_commit(const PendingCommit& commit, Error error) {
 }
 
 void CommitRouter::tick(Time now) {
+  direct_sender_.tick(now);
   std::vector<PendingCommit> unanswered;
   for (auto entry = calls_.begin(); entry != calls_.end();) {
     auto& [call_id, commit] = *entry;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "transaction/commit_coordinator.h"
+#include "transaction/direct/direct_commit_sender.h"
 #include "transaction/partner/commit_observer.h"
 #include "transaction/partner/partner_choice.h"
 #include "transaction/read_coordinator.h"
@@ -59,7 +60,9 @@ class CommitRouter {
   };
 
   [[nodiscard]] Result<VolumeId> choose_log();
+  void start_direct_call(PendingCommit commit);
   void start_call(PendingCommit commit);
+  void finish_call(PendingCommit& commit, wire::CommitResult& result);
   // Sends the Locks for the owners in this site, on behalf of the partner.
   void begin_attempt(uint64_t call_id, PendingCommit& commit);
   void finish_observed_calls();
@@ -74,6 +77,7 @@ class CommitRouter {
   VolumeId local_log_ = 0;
   uint64_t next_call_id_;
   std::map<uint64_t, PendingCommit> calls_;
+  DirectCommitSender direct_sender_{context_};
   PartnerChoice partner_{context_};
   CommitObserver observer_;
   // Not yet known to be committed, in the order of arrival.

@@ -1,5 +1,7 @@
 #include "transaction/commit_writer.h"
 
+#include "transaction/direct/direct_entry.h"
+
 namespace twinstore {
 namespace {
 
@@ -17,7 +19,7 @@ CommitWriter::CommitWriter(OwnerContext& owner, StagedValueSet& values) : owner_
 
 CommitWriter::~CommitWriter() { owner_.state.set_observer(nullptr); }
 
-void CommitWriter::write_commit(wire::Commit&& commit) {
+void CommitWriter::log_commit(wire::Commit&& commit, Task on_applied) {
   const ValueOffsets values = values_.resolve_commit(commit);
   owner_.clock.observe(commit.timestamp());
   // A takeover replays its commits in timestamp order, before any vote.
@@ -28,18 +30,28 @@ void CommitWriter::write_commit(wire::Commit&& commit) {
   owner_.records.add_sums(commit);
   if (logged_.empty()) progress_time_ = owner_.node.runtime.get_task_time();
   logged_bytes_ += estimate_bytes(commit);
-  const LoggedCommit& logged = logged_.emplace_back(std::move(commit));
-  owner_.records.add_writes(logged.writes);
-  owner_.snapshots.record_commit(logged.commit.mutations(), logged.commit.timestamp());
-  for (const RecordWrite& write : logged.writes) {
-    if (write.is_outcome) owner_.snapshots.record_outcome(write);
-  }
+  const LoggedCommit& logged = logged_.emplace_back(std::move(commit), std::move(on_applied));
+  if (logged.on_applied)
+    return owner_.log.add_entry(make_direct_entry(logged.commit, values, owner_.node.runtime));
+  publish_writes(logged);
   values.empty() ? owner_.log.add_command(CommandKind::kCommit, logged.commit)
                  : owner_.log.add_entry(make_commit_entry(logged.commit, values));
   owner_.records.end_adds(logged.commit);
 }
 
+void CommitWriter::publish_writes(const LoggedCommit& logged) {
+  owner_.records.add_writes(logged.writes);
+  owner_.snapshots.record_commit(logged.commit.mutations(), logged.commit.timestamp());
+  for (const RecordWrite& write : logged.writes) {
+    if (write.is_outcome) owner_.snapshots.record_outcome(write);
+  }
+}
+
 void CommitWriter::handle_applied_commit() {
+  if (logged_.front().on_applied) {
+    publish_writes(logged_.front());
+    logged_.front().on_applied();
+  }
   const wire::Commit& commit = logged_.front().commit;
   owner_.durability.record_commit(commit.timestamp());
   report_if_applied(commit.log(), commit.timestamp());
@@ -54,7 +66,11 @@ std::optional<std::vector<const wire::Commit*>> CommitWriter::find_pending_commi
   if (!owner_.vote_timestamps.empty() && *owner_.vote_timestamps.begin() <= timestamp) return std::nullopt;
   std::vector<const wire::Commit*> commits;
   commits.reserve(logged_.size());
-  for (const LoggedCommit& logged : logged_) commits.push_back(&logged.commit);
+  for (const LoggedCommit& logged : logged_) {
+    // A direct commit is undecided until its entry commits.
+    if (logged.on_applied) return std::nullopt;
+    commits.push_back(&logged.commit);
+  }
   return commits;
 }
 

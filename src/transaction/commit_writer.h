@@ -15,7 +15,12 @@ class CommitWriter final : private VolumeState::Observer {
 
   // The caller has begun the commit's adds in the record view, and calls this in each key's version order
   // (L8).
-  void write_commit(wire::Commit&& commit);
+  void write_commit(wire::Commit&& commit) { log_commit(std::move(commit), nullptr); }
+  // For a transaction that no commit log holds. Its writes become visible when the volume has committed them,
+  // and the caller keeps its locks until then. `on_applied` runs while that entry is being applied.
+  void write_direct_commit(wire::Commit&& commit, Task on_applied) {
+    log_commit(std::move(commit), std::move(on_applied));
+  }
   // Tells the log again, if the volume has committed the record.
   void report_if_applied(VolumeId log, Timestamp timestamp);
 
@@ -27,12 +32,17 @@ class CommitWriter final : private VolumeState::Observer {
 
  private:
   struct LoggedCommit {
-    explicit LoggedCommit(wire::Commit&& logged) : commit(std::move(logged)), writes(commit) {}
+    LoggedCommit(wire::Commit&& logged, Task on_applied)
+        : commit(std::move(logged)), writes(commit), on_applied(std::move(on_applied)) {}
 
     const wire::Commit commit;
     const WriteList writes;
+    // Set for a direct commit.
+    const Task on_applied;
   };
 
+  void log_commit(wire::Commit&& commit, Task on_applied);
+  void publish_writes(const LoggedCommit& logged);
   [[nodiscard]] const wire::Commit& get_next_commit() const override { return logged_.front().commit; }
   void handle_applied_commit() override;
   [[nodiscard]] std::optional<std::vector<const wire::Commit*>> find_pending_commits(

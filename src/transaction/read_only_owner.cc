@@ -29,6 +29,7 @@ ReadOnlyOwner::ReadOnlyOwner(const NodeContext& node, HybridClock& clock, Applie
   // The last one holds even if it is uncommitted: its owner gave those logs no vote from then on (X2), and
   // any later owner that served has entries here.
   wire::LogExclusion exclusion = state.get_log_exclusion();
+  bool is_loading = state.is_loading();
   for (const LogEntry& entry : replica.get_unapplied()) {
     visit_commands(decode_entry_body(*entry.payload).command,
                    [&](CommandKind kind, std::string_view message) {
@@ -38,8 +39,12 @@ ReadOnlyOwner::ReadOnlyOwner(const NodeContext& node, HybridClock& clock, Applie
                        add_unapplied_commit(parse_stored<wire::Commit>(message));
                      if (kind == CommandKind::kLogExclusion)
                        exclusion = parse_stored<wire::LogExclusion>(message);
+                     if (kind == CommandKind::kLoadState)
+                       is_loading = parse_stored<wire::LoadState>(message).is_loading();
                    });
   }
+  // Other copies may have a direct commit that this one lacks, and may yet recover it (B3).
+  can_serve_ = can_serve_ && (mirror.is_serving() || !is_loading);
   std::ranges::copy(get_excluded_logs(node.map.get_volume(owner_.volume), exclusion),
                     std::back_inserter(excluded_logs_));
   owner_.confirm_records = [this](std::function<void(bool)> done) {
@@ -97,7 +102,7 @@ std::optional<std::vector<const wire::Commit*>> ReadOnlyOwner::find_pending_comm
 
 // A recovery may drop the entry, but its transaction has committed, so a commit log would deliver it again.
 void ReadOnlyOwner::add_unapplied_commit(wire::Commit commit) {
-  // In disk format 2, the entry itself decides the transaction.
+  // The entry itself decides a direct commit, and a transaction of disk format 2.
   can_serve_ = can_serve_ && commit.log() != 0;
   unapplied_records_.emplace(commit.log(), commit.timestamp());
   owner_.clock.observe(commit.timestamp());

@@ -75,7 +75,8 @@ class ReadOnlyOwner {
   std::set<std::pair<VolumeId, Timestamp>> unapplied_records_;
   // Ascending.
   std::vector<VolumeId> excluded_logs_;
-  // False if the applied records are inexact, or transactions of disk format 2 may be undecided.
+  // False if the applied records are inexact, or direct commits or transactions of disk format 2 may be
+  // undecided.
   bool can_serve_;
   // The call that collects the committed records. The other calls wait until those are in `owner_`.
   const uint64_t collection_id_;

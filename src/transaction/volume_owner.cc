@@ -64,6 +64,8 @@ void VolumeOwner::dispatch_message(NodeId sender, wire::PeerMessage& message) {
   switch (message.kind_case()) {
     case wire::PeerMessage::kLock:
       return participant_.handle_lock(*message.mutable_lock());
+    case wire::PeerMessage::kDirectCommit:
+      return direct_committer_.handle_request(sender, *message.mutable_direct_commit());
     case wire::PeerMessage::kLockProbe:
       return participant_.handle_probe(sender, message.lock_probe());
     case wire::PeerMessage::kDecision:
@@ -82,6 +84,7 @@ void VolumeOwner::dispatch_message(NodeId sender, wire::PeerMessage& message) {
 void VolumeOwner::tick() {
   const Time now = context_.node.runtime.now();
   participant_.tick(now);
+  direct_committer_.tick(now);
   excluder_.handle_commit();
   if (is_open_) excluder_.propose_change();
   read_server_.tick(now);

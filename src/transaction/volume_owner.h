@@ -1,6 +1,7 @@
 #pragma once
 
 #include "transaction/commit_replay.h"
+#include "transaction/direct/direct_committer.h"
 #include "transaction/foreign_cell_purger.h"
 #include "transaction/log_excluder.h"
 #include "transaction/participant.h"
@@ -45,6 +46,7 @@ class VolumeOwner {
   CommitWriter writer_{context_, values_};
   CommitReplay replay_{context_.records, std::bind_front(&CommitWriter::write_commit, &writer_)};
   Participant participant_{context_, writer_};
+  DirectCommitter direct_committer_{context_, writer_, [this] { handle_commit(); }};
   ReadServer read_server_{context_};
   ScanServer scan_server_{context_, participant_};
   Format2Settler settler_{context_};

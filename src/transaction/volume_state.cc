@@ -30,6 +30,8 @@ void VolumeState::apply(std::string_view command, CellBuffer& cells) {
       max_timestamp_ = std::max(max_timestamp_, log_exclusion_.timestamp());
     } else if (kind == CommandKind::kForeignCellPurge) {
       apply_purge(parse_stored<wire::ForeignCellPurge>(message), cells);
+    } else if (kind == CommandKind::kLoadState) {
+      is_loading_ = parse_stored<wire::LoadState>(message).is_loading();
     } else if (kind != CommandKind::kCommit) {
       if (const auto commit = format2_.apply_command(kind, message)) apply_commit(*commit, cells);
       max_timestamp_ = std::max(max_timestamp_, format2_.get_timestamp());
@@ -96,6 +98,7 @@ std::string VolumeState::save() const {
   applied_.save(checkpoint);
   if (log_exclusion_.epoch() != 0) *checkpoint.mutable_log_exclusion() = log_exclusion_;
   if (purge_progress_.split_count() != 0) *checkpoint.mutable_purge_progress() = purge_progress_;
+  checkpoint.set_is_loading(is_loading_);
   format2_.save(checkpoint);
   return checkpoint.SerializeAsString();
 }
@@ -125,6 +128,7 @@ void VolumeState::restore(const std::string& state) {
   applied_.restore(checkpoint);
   log_exclusion_ = checkpoint.log_exclusion();
   purge_progress_ = checkpoint.purge_progress();
+  is_loading_ = checkpoint.is_loading();
   format2_ = Format2Attempts(checkpoint);
 }
 

@@ -62,6 +62,8 @@ class VolumeState final : public StateMachine {
   // The latest one; see get_excluded_logs().
   [[nodiscard]] const wire::LogExclusion& get_log_exclusion() const { return log_exclusion_; }
   [[nodiscard]] const wire::ForeignCellPurge::Progress& get_purge_progress() const { return purge_progress_; }
+  // Whether the next entries may have direct commits.
+  [[nodiscard]] bool is_loading() const { return is_loading_; }
   [[nodiscard]] const Format2Attempts& get_format2_attempts() const { return format2_; }
   // Every later vote has a higher timestamp.
   [[nodiscard]] Timestamp get_max_timestamp() const { return max_timestamp_; }
@@ -73,6 +75,7 @@ class VolumeState final : public StateMachine {
   AppliedRecords applied_;
   wire::LogExclusion log_exclusion_;
   wire::ForeignCellPurge::Progress purge_progress_;
+  bool is_loading_ = false;
   Format2Attempts format2_;
   Timestamp max_timestamp_ = 0;
   Timestamp min_later_timestamp_ = 0;

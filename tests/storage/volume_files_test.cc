@@ -42,6 +42,24 @@ TEST_F(VolumeFilesTest, DropReadsNothingAndNeedsNoFreeSpaceForTables) {
   EXPECT_TRUE(scan_cells().value() == expected_);
 }
 
+TEST_F(VolumeFilesTest, AscendingLoadIsWrittenOnce) {
+  constexpr int kFlushCount = 24;
+  const uint64_t written_bytes = measure_transferred_bytes().second;
+  for (int flush = 0; flush < kFlushCount; ++flush) {
+    write_cells(flush * 1000, 1000, 1000);
+    flush_cells();
+    run_background_work();
+  }
+  EXPECT_LT(measure_transferred_bytes().second - written_bytes, kFlushCount * 1'100'000);
+  // These overlap the load.
+  write_cells(500, 1000, 1000);
+  flush_cells();
+  write_cells(kFlushCount * 1000, 1000, 1000);
+  flush_cells();
+  reopen_database();
+  EXPECT_TRUE(scan_cells().value() == expected_);
+}
+
 // S28 and S34.
 TEST_F(VolumeFilesTest, SnapshotRetainsNoRecordOfAnotherVolume) {
   write_cells(0, 100, 1000);
