@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 
 #include "backup/restore_source.h"
@@ -25,24 +26,24 @@ using ClientFactory = std::function<Result<std::unique_ptr<BlockingClient>>()>;
 // What a restore does with records in the backup's range that differ from the backup or are not in it.
 enum class ExistingRecords : uint8_t { kRefuse, kKeep, kReplace };
 
-// The backup's range in the cluster, compared with the backup.
-struct RestoreCounts {
-  uint64_t missing_count = 0;
-  uint64_t equal_count = 0;
-  uint64_t different_count = 0;
-  // Records that are not in the backup.
-  uint64_t extra_count = 0;
-  // The first key that is different or extra.
-  std::string first_conflict_key;
-  // The highest version among the backup's records.
-  uint64_t newest_version = 0;
-  // The backup has outcomes from before disk format 5.
-  bool has_old_outcomes = false;
+using RestoreCounts = wire::RestoreCounts;
+
+class TaskDispatcher;
+
+struct RestoreOptions {
+  // If null, this process reads all parts.
+  TaskDispatcher* nodes = nullptr;
+  // compare_backup() takes a keyspace that the cluster lacks as empty, instead of failing.
+  bool allows_missing_keyspaces = false;
+  // If set, runs just before keyspaces take writes again, with those that will not yet.
+  std::function<Result<>(const std::set<std::string>& unfinished_keyspaces)> prepare_service;
 };
 
-// Verifies the whole backup and compares it with the cluster. Writes nothing.
+// Verifies the whole backup and compares it with the cluster. Writes nothing. Like restore_backup(), it omits
+// the keyspaces that an interrupted run has finished.
 Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
-                                     const BackupObserver& observer);
+                                     const BackupObserver& observer,
+                                     const RestoreOptions& restore_options = {});
 
 // Fails if the backup has no outcomes, the cluster lacks them too, and a transaction in the backup is recent
 // enough to be resent. `comparison` is from compare_backup().
@@ -51,9 +52,10 @@ Result<> check_resend_safety(BlockingClient& client, CallOptions options, const 
 
 // Records the restore in the cluster, and commits the differences between the backup and the cluster, so a
 // second run continues an interrupted one. `comparison` is from compare_backup(). With kRefuse it stops at
-// the first conflict.
+// the first conflict. The smallest keyspace finishes first.
 Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
                                      ExistingRecords existing, const RestoreCounts& comparison,
-                                     const BackupObserver& observer);
+                                     const BackupObserver& observer,
+                                     const RestoreOptions& restore_options = {});
 
 }  // namespace twinstore

@@ -5,8 +5,11 @@
 #include <future>
 
 #include "backup/base_writer.h"
+#include "backup/cluster_configuration.h"
 #include "backup/repository_writer.h"
 #include "backup/retention.h"
+#include "backup/shared_partitions.h"
+#include "backup/task_dispatcher.h"
 #include "backup/timeline.h"
 #include "cluster/restore_history.h"
 #include "common/text.h"
@@ -102,8 +105,7 @@ class BackupFollower {
         observer_(observer),
         base_source_{.create_client = create_client,
                      .options = options.call_options,
-                     .thread_count = static_cast<int>(options.partition_count),
-                     .on_chunk_written = [this](int, const wire::BaseChunk&) { ++written_chunk_count_; },
+                     .on_chunk_written = [this](int, uint64_t) { ++written_chunk_count_; },
                      .wait_until_saved = std::bind_front(&SavedVersionBarrier::wait_until_saved, &barrier_)} {
     base_source_.range.set_prefix(options.prefix);
   }
@@ -245,6 +247,9 @@ class BackupFollower {
     Result<v1::ReadChangesResponse> next_page = fetch_page();
     if (!next_page) return tl::unexpected(next_page.error());
     apply_listing({*list, pending_.next_token(), pending_.complete_version()}, *next_page);
+    // After a failure, the catalog keeps the former configuration until the next segment.
+    if (auto configuration = read_configuration(client_, {.timeout = kAdminTimeout}, repository_))
+      writer_.set_configuration(std::move(*configuration));
     if (Result<> appended = writer_.append_segment(pending_); !appended) return appended;
     next_segment_time_ = Clock::now() + kSegmentInterval;
     start_next_segment();
@@ -287,11 +292,19 @@ class BackupFollower {
       return base_write_.wait_for(0s) == std::future_status::ready ? finish_base() : Result<>();
     const Result<VolumeCounts> volume_counts = client_.get_volume_counts(options_.call_options);
     if (!volume_counts) return tl::unexpected(volume_counts.error());
+    nodes_ = options_.find_nodes ? options_.find_nodes(client_) : nullptr;
+    const uint32_t partition_count =
+        options_.partition_count != 0 ? options_.partition_count : choose_partition_count(nodes_.get());
+    base_source_.nodes = nodes_.get();
+    base_source_.thread_count = static_cast<int>(partition_count);
     const auto& bases = writer_.get_catalog().bases();
     if (plan.base_action == BaseAction::kStartNew || has_lost_keyspace(*bases.rbegin(), *volume_counts)) {
       const Result<bool> is_added =
-          plan_base(options_.prefix, *volume_counts, pending_.next_token(), options_.partition_count)
-              .and_then([&](const RepositoryBase& base) { return writer_.add_base(base, *volume_counts); });
+          plan_base(options_.prefix, *volume_counts, pending_.next_token(), partition_count)
+              .and_then([&](RepositoryBase base) {
+                add_shared_partitions(writer_.get_catalog(), options_.max_shared_age, base);
+                return writer_.add_base(base, *volume_counts);
+              });
       if (!is_added.value_or(false)) return is_added.map([](bool) {});
       observer_.report_notice("starting a new base");
     }
@@ -354,6 +367,7 @@ class BackupFollower {
   const FollowOptions& options_;
   const BackupObserver& observer_;
   SavedVersionBarrier barrier_;
+  std::unique_ptr<TaskDispatcher> nodes_;
   BaseSource base_source_;
 
   // The pages that have been read since the last segment.

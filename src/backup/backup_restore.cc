@@ -1,103 +1,18 @@
+#include <xxhash.h>
+
 #include "backup/backup.h"
+#include "backup/range_merger.h"
 #include "backup/restore_session.h"
 #include "backup/stored_record_reader.h"
 #include "common/key_range.h"
 #include "common/keys.h"
 #include "common/text.h"
-#include "import/importer.h"
 
 namespace twinstore {
 namespace {
 
 // The time within which a client may resend a transaction.
 constexpr Duration kResendPeriod = 24h;
-
-// Merges the backup with the cluster's records.
-class BackupComparison {
- public:
-  // Gets the record that the key should have, without a value if the backup lacks the key.
-  using DifferenceHandler = std::function<Result<>(v1::Record, bool is_conflict)>;
-
-  BackupComparison(BlockingClient& client, CallOptions options, const v1::ScanRequest& scan,
-                   DifferenceHandler handle_difference)
-      : reader_(client, options, scan), handle_difference_(std::move(handle_difference)) {}
-
-  Result<> add_backup_record(v1::Record record) {
-    counts_.newest_version = std::max(counts_.newest_version, record.version());
-    const Result<const v1::Record*> stored = skip_extra_records(&record.key());
-    if (!stored) return tl::unexpected(stored.error());
-    if (*stored == nullptr || (*stored)->key() != record.key()) {
-      ++counts_.missing_count;
-      return handle_difference_(std::move(record), false);
-    }
-    reader_.skip_record();
-    if (!is_same_value((*stored)->value(), record.value()))
-      return add_conflict(std::move(record), counts_.different_count);
-    ++counts_.equal_count;
-    return {};
-  }
-
-  Result<RestoreCounts> finish_comparison() {
-    return skip_extra_records(nullptr).map([&](const v1::Record*) { return counts_; });
-  }
-
- private:
-  // Handles the stored records before `end_key`, or all if it is null, and returns the next one.
-  Result<const v1::Record*> skip_extra_records(const std::string* end_key) {
-    while (true) {
-      Result<const v1::Record*> stored = reader_.peek_record();
-      if (!stored || *stored == nullptr || (end_key != nullptr && (*stored)->key() >= *end_key))
-        return stored;
-      v1::Record deletion;
-      deletion.set_key((*stored)->key());
-      reader_.skip_record();
-      if (Result<> added = add_conflict(std::move(deletion), counts_.extra_count); !added)
-        return tl::unexpected(added.error());
-    }
-  }
-
-  Result<> add_conflict(v1::Record record, uint64_t& count) {
-    ++count;
-    if (counts_.first_conflict_key.empty()) counts_.first_conflict_key = record.key();
-    return handle_difference_(std::move(record), true);
-  }
-
-  StoredRecordReader reader_;
-  DifferenceHandler handle_difference_;
-  RestoreCounts counts_;
-};
-
-Result<> check_keyspace(const v1::GetRoutesResponse& routes, const RestoreSource& source,
-                        std::string_view name) {
-  if (std::ranges::count(routes.keyspaces(), name, &v1::GetRoutesResponse::Keyspace::name) > 0) return {};
-  const auto volume_count = source.volume_counts.find(name);
-  return make_error(
-      ErrorCode::kFailedPrecondition,
-      "the cluster has no keyspace {0}; create it with `twinstore keyspace add {0} --volumes {1}`", name,
-      volume_count == source.volume_counts.end() ? "N" : std::to_string(volume_count->second));
-}
-
-Result<RestoreCounts> merge_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
-                                   const v1::ScanRequest& scan, std::string_view progress_verb,
-                                   const BackupObserver& observer,
-                                   BackupComparison::DifferenceHandler handle_difference) {
-  const Result<v1::GetRoutesResponse> routes = client.get_routes(options);
-  if (!routes) return tl::unexpected(routes.error());
-
-  BackupComparison comparison(client, options, scan, std::move(handle_difference));
-  std::string keyspace;
-  uint64_t record_count = 0;
-  const auto merge_record = [&](v1::Record& record) -> Result<> {
-    if (get_keyspace_name(record.key()) != keyspace) {
-      keyspace = get_keyspace_name(record.key());
-      if (Result<> valid = check_keyspace(*routes, source, keyspace); !valid) return valid;
-    }
-    if (++record_count % kProgressRecordCount == 0)
-      observer.report_progress(fmt::format("{} {} records", progress_verb, record_count));
-    return comparison.add_backup_record(std::move(record));
-  };
-  return source.read_records(merge_record).and_then([&] { return comparison.finish_comparison(); });
-}
 
 // Calls `visit` with each keyspace of the cluster in `range`, until it fails.
 Result<> visit_keyspaces(BlockingClient& client, CallOptions options, const KeyRange& range,
@@ -115,18 +30,80 @@ v1::Restore describe_restore(const RestoreSource& source, ExistingRecords existi
                              const RestoreCounts& comparison) {
   v1::Restore restore = source.description;
   // Format 2 lacks the snapshot's version. A transaction after the newest record left nothing in the backup.
-  if (!source.has_outcomes && comparison.newest_version != 0)
-    restore.set_source_version(comparison.newest_version);
-  restore.set_has_old_outcomes(comparison.has_old_outcomes);
+  if (!source.has_outcomes && comparison.newest_version() != 0)
+    restore.set_source_version(comparison.newest_version());
+  restore.set_has_old_outcomes(comparison.has_old_outcomes());
   restore.set_keeps_existing(existing == ExistingRecords::kKeep);
   restore.set_refuses_existing(existing == ExistingRecords::kRefuse);
   return restore;
 }
 
+std::string make_job_id(const v1::Restore& description) {
+  const std::string text =
+      fmt::format("{:?} {} {:?} {:?} {:?}", description.source_cluster_id(), description.source_version(),
+                  description.prefix(), description.start_key(), description.end_key());
+  return fmt::format("{:016x}", XXH64(text.data(), text.size(), 0));
+}
+
+// How a run divides its range.
+struct RestorePlan {
+  VolumeCounts volume_counts;
+  // The keyspaces that each get their own restore in the cluster. If there is none, one has the whole range.
+  std::vector<std::string> keyspaces;
+  // An interrupted run has finished these, so clients may have written them since.
+  std::set<std::string> finished_keyspaces;
+};
+
+Result<RestorePlan> plan_restore(BlockingClient& client, CallOptions options, const RestoreSource& source) {
+  const auto list =
+      client.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options);
+  if (!list) return tl::unexpected(list.error());
+  const KeyRange range = KeyRange::from_bounds(source.description);
+  const std::vector<RestoreEntry> entries = decode_restores(list->restores(), {});
+  std::vector<KeyRange> unfinished_ranges;
+  bool is_resumed = false;
+  bool is_divided = source.repository != nullptr;
+  for (auto entry = entries.begin(); entry != entries.end(); ++entry) {
+    if (std::any_of(entry, entries.end(),
+                    [&](const RestoreEntry& later) { return later.ends_restore(*entry); }))
+      continue;
+    unfinished_ranges.push_back(entry->range);
+    is_resumed |= entry->restore.job_id() == make_job_id(source.description);
+    // Only one restore of all its keys ends it.
+    if (get_keyspace_name(entry->restore.prefix()).empty() && range.intersect(entry->range) == entry->range)
+      is_divided = false;
+  }
+  RestorePlan plan;
+  for (const v1::ListRestoresResponse::Keyspace& keyspace : list->keyspaces()) {
+    const std::string& name = keyspace.name();
+    plan.volume_counts[name] = keyspace.volume_count();
+    if (!is_divided || !range.overlaps_keyspace(name)) continue;
+    const auto overlaps_keyspace = [&](const KeyRange& keys) { return keys.overlaps_keyspace(name); };
+    if (is_resumed && std::ranges::none_of(unfinished_ranges, overlaps_keyspace)) {
+      plan.finished_keyspaces.insert(name);
+    } else {
+      plan.keyspaces.push_back(name);
+    }
+  }
+  if (plan.keyspaces.size() + plan.finished_keyspaces.size() < 2) plan.keyspaces.clear();
+  return plan;
+}
+
+Result<> restore_outcomes(BlockingClient& client, CallOptions options, const RestoreSource& source,
+                          const BackupObserver& observer, RestoreSession& session, RestorePhase phase) {
+  return visit_keyspaces(
+      client, options, KeyRange::from_bounds(session.get_restore()), [&](const std::string& keyspace) {
+        observer.report_progress("restoring the transaction outcomes of keyspace " + keyspace);
+        return session.restore_outcomes(phase, keyspace, std::bind_front(source.read_outcomes, keyspace));
+      });
+}
+
 }  // namespace
 
 Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
-                                     const BackupObserver& observer) {
+                                     const BackupObserver& observer, const RestoreOptions& restore_options) {
+  const Result<RestorePlan> plan = plan_restore(client, options, source);
+  if (!plan) return tl::unexpected(plan.error());
   bool has_old_outcomes = false;
   const auto check_outcome = [&](const v1::Record& cell) -> Result<> {
     const std::optional<wire::StoredOutcome> outcome = parse_outcome(cell.value().data());
@@ -141,13 +118,13 @@ Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options
     if (verified && KeyRange::from_bounds(source.description).overlaps_keyspace(keyspace))
       verified = source.read_outcomes(keyspace, check_outcome);
   }
+  RangeMerger merger(client, options, source, observer, restore_options, plan->volume_counts, "checked");
   return verified
-      .and_then([&] {
-        return merge_backup(client, options, source, make_range_scan(source.description), "checked", observer,
-                            [](const v1::Record&, bool) { return Result<>(); });
-      })
+      .and_then([&] { return merger.merge_range(source.description, plan->finished_keyspaces, {}); })
       .map([&](RestoreCounts counts) {
-        counts.has_old_outcomes = has_old_outcomes;
+        counts.set_has_old_outcomes(has_old_outcomes);
+        counts.mutable_finished_keyspaces()->Add(plan->finished_keyspaces.begin(),
+                                                 plan->finished_keyspaces.end());
         return counts;
       });
 }
@@ -155,7 +132,7 @@ Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options
 Result<> check_resend_safety(BlockingClient& client, CallOptions options, const RestoreSource& source,
                              const RestoreCounts& comparison) {
   const uint64_t oldest_resend = (std::chrono::system_clock::now().time_since_epoch() - kResendPeriod) / 1us;
-  if (source.has_outcomes || comparison.newest_version < oldest_resend) return {};
+  if (source.has_outcomes || comparison.newest_version() < oldest_resend) return {};
   const auto routes = client.get_routes(options);
   if (!routes) return tl::unexpected(routes.error());
   // A cluster that was created again has the same id, and no outcome from before the backup.
@@ -165,7 +142,7 @@ Result<> check_resend_safety(BlockingClient& client, CallOptions options, const 
     for (; !has_outcomes; reader.skip_record()) {
       const Result<const v1::Record*> outcome = reader.peek_record();
       if (!outcome || *outcome == nullptr) return outcome.map([](const auto*) {});
-      has_outcomes = (*outcome)->version() <= comparison.newest_version;
+      has_outcomes = (*outcome)->version() <= comparison.newest_version();
     }
     return {};
   };
@@ -184,49 +161,65 @@ Result<> check_resend_safety(BlockingClient& client, CallOptions options, const 
 
 Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
                                      ExistingRecords existing, const RestoreCounts& comparison,
-                                     const BackupObserver& observer) {
-  RestoreSession session(client, options, describe_restore(source, existing, comparison));
-  if (Result<> begun = session.begin_restore(source.has_outcomes); !begun)
-    return tl::unexpected(begun.error());
-  const v1::ScanRequest scan = make_range_scan(source.description);
-  const auto restore_all_outcomes = [&](RestorePhase phase) {
-    return visit_keyspaces(client, options, KeyRange::from_bounds(scan), [&](const std::string& keyspace) {
-      observer.report_progress("restoring the transaction outcomes of keyspace " + keyspace);
-      return session.restore_outcomes(phase, keyspace, std::bind_front(source.read_outcomes, keyspace));
-    });
-  };
-  if (existing == ExistingRecords::kKeep) {
-    // Other clients may have written since `comparison`, and now they cannot.
-    Result<RestoreCounts> compared = merge_backup(client, options, source, scan, "compared", observer,
-                                                  [&](const v1::Record& record, bool is_conflict) {
-                                                    session.record_difference(record.key(), is_conflict);
-                                                    return Result<>();
-                                                  });
-    if (!compared) return compared;
-  }
-  if (Result<> marked = restore_all_outcomes(RestorePhase::kMark); !marked)
-    return tl::unexpected(marked.error());
+                                     const BackupObserver& observer, const RestoreOptions& restore_options) {
+  Result<RestorePlan> plan = plan_restore(client, options, source);
+  if (!plan) return tl::unexpected(plan.error());
+  std::ranges::stable_sort(plan->keyspaces, {}, [&](const std::string& keyspace) {
+    return comparison.keyspace_bytes().contains(keyspace) ? comparison.keyspace_bytes().at(keyspace) : 0;
+  });
+  v1::Restore description = describe_restore(source, existing, comparison);
+  if (!plan->keyspaces.empty()) description.set_job_id(make_job_id(source.description));
+  auto sessions =
+      RestoreSession::begin_sessions(client, options, description, source.has_outcomes, plan->keyspaces);
+  if (!sessions) return tl::unexpected(sessions.error());
+  // A restore of the whole range includes the keyspaces that were added until it began.
+  const Result<VolumeCounts> volume_counts = client.get_volume_counts(options);
+  if (!volume_counts) return tl::unexpected(volume_counts.error());
 
-  Importer importer(client, options, session.get_id_prefix(), existing == ExistingRecords::kReplace,
-                    observer.report_progress);
-  uint64_t row_count = 0;
-  const auto write_record = [&](v1::Record record, bool is_conflict) -> Result<> {
-    if (!is_conflict || existing == ExistingRecords::kReplace)
-      return importer.add_row(++row_count, std::move(record));
-    if (existing == ExistingRecords::kKeep) return {};
-    return make_error(
-        ErrorCode::kAborted,
-        "another client wrote {} as the restore began; choose --existing keep or --existing replace",
-        quote_text(record.key()));
-  };
-  return merge_backup(client, options, source, scan, "restored", observer, write_record)
-      .and_then([&](const RestoreCounts& counts) {
-        return importer.finish_import()
-            .and_then([&] { return session.finish_records(importer.get_counts()); })
-            .and_then([&] { return restore_all_outcomes(RestorePhase::kCopy); })
-            .and_then([&] { return session.finish_restore(importer.get_counts()); })
-            .map([&] { return counts; });
-      });
+  // A transaction may span keyspaces, so all are marked before any takes writes.
+  for (RestoreSession& session : *sessions) {
+    if (existing == ExistingRecords::kKeep) {
+      // Other clients may have written since `comparison`, and now they cannot.
+      v1::Restore range = session.get_restore();
+      range.clear_id();
+      Result<RestoreCounts> compared =
+          RangeMerger(client, options, source, observer, restore_options, *volume_counts, "compared")
+              .merge_range(range, {}, comparison,
+                           std::bind_front(&RestoreSession::record_difference, &session));
+      if (!compared) return compared;
+    }
+    if (Result<> marked = restore_outcomes(client, options, source, observer, session, RestorePhase::kMark);
+        !marked)
+      return tl::unexpected(marked.error());
+  }
+
+  RangeMerger merger(client, options, source, observer, restore_options, *volume_counts, "restored");
+  std::set<std::string> unfinished_keyspaces(plan->keyspaces.begin(), plan->keyspaces.end());
+  RestoreCounts total;
+  total.mutable_finished_keyspaces()->Add(plan->finished_keyspaces.begin(), plan->finished_keyspaces.end());
+  for (RestoreSession& session : *sessions) {
+    Result<RestoreCounts> counts = merger.merge_range(session.get_restore(), {}, comparison);
+    if (!counts) return counts;
+    add_restore_counts(total, *counts);
+    const ImportCounts written{.written_count = counts->written_count(),
+                               .max_version = counts->max_written_version()};
+    const std::string keyspace(get_keyspace_name(session.get_restore().prefix()));
+    unfinished_keyspaces.erase(keyspace);
+    const Result<> finished =
+        session.finish_records(written)
+            .and_then([&] {
+              return restore_outcomes(client, options, source, observer, session, RestorePhase::kCopy);
+            })
+            .and_then([&] {
+              return restore_options.prepare_service ? restore_options.prepare_service(unfinished_keyspaces)
+                                                     : Result<>();
+            })
+            .and_then([&] { return session.finish_restore(written); });
+    if (!finished) return tl::unexpected(finished.error());
+    if (!unfinished_keyspaces.empty())
+      observer.report_notice(fmt::format("keyspace {} is restored", keyspace));
+  }
+  return total;
 }
 
 }  // namespace twinstore

@@ -1,10 +1,9 @@
 #pragma once
 
 #include <deque>
-#include <future>
 #include <set>
 
-#include "backup/repository.h"
+#include "backup/partition_reader.h"
 #include "common/key_range.h"
 
 namespace twinstore {
@@ -20,32 +19,16 @@ class BaseReader {
   Result<v1::Record*> seek_record(const std::string& key);
 
  private:
-  struct Cursor {
-    int partition = 0;
-    wire::BaseChunk chunk;
-    int record_index = 0;
-    uint64_t next_chunk_index = 0;
-    // Last, because destroying it waits for the read.
-    std::future<Result<wire::BaseChunk>> next_chunk;
-
-    [[nodiscard]] const std::string& get_key() const { return chunk.records(record_index).key(); }
-  };
   struct KeyOrder {
-    bool operator()(const Cursor* left, const Cursor* right) const {
+    bool operator()(const PartitionReader* left, const PartitionReader* right) const {
       return left->get_key() < right->get_key();
     }
   };
 
-  // Returns false if the partition has no such record.
-  Result<bool> advance_cursor(Cursor& cursor, const std::string& key) const;
-  [[nodiscard]] std::future<Result<wire::BaseChunk>> start_read(int partition, uint64_t index) const;
-
-  const Repository& repository_;
-  const RepositoryBase& base_;
-  std::deque<Cursor> cursors_;
+  std::deque<PartitionReader> readers_;
   // Those that must advance before they are in `heads_`.
-  std::vector<Cursor*> passed_cursors_;
-  std::multiset<Cursor*, KeyOrder> heads_;
+  std::vector<PartitionReader*> passed_readers_;
+  std::multiset<PartitionReader*, KeyOrder> heads_;
 };
 
 }  // namespace twinstore

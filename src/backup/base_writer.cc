@@ -1,16 +1,24 @@
 #include "backup/base_writer.h"
 
 #include <atomic>
+#include <bit>
 #include <future>
 #include <map>
 
+#include "backup/partition_reader.h"
+#include "backup/task_dispatcher.h"
 #include "common/key_range.h"
 #include "common/keys.h"
+#include "import/importer.h"
 
 namespace twinstore {
 namespace {
 
 constexpr int kMaxChunkRecordCount = 100'000;
+// Bounds what an interruption makes a partition scan again.
+constexpr uint64_t kMaxOmittedChunkBytes = uint64_t{1} << 30;
+// A later base may share a value of this size.
+constexpr size_t kMinLargeBytes = size_t{8} << 10;
 
 class PartitionWriter {
  public:
@@ -29,6 +37,8 @@ class PartitionWriter {
       request_ = source_.range;
     }
     request_.set_page_token(partition_.page_token());
+    if (partition_.has_shared_partition())
+      shared_values_.emplace(repository, base, partition_.shared_partition());
   }
 
   // Returns the last chunk without its records. Each chunk is written while the next is scanned.
@@ -42,7 +52,7 @@ class PartitionWriter {
       if (!progress) break;
       write = std::async(std::launch::async, [this, index = chunk_count_++, chunk = std::move(*chunk)] {
         return repository_.create_chunk(base_, partition_index_, index, chunk).map([&] {
-          source_.on_chunk_written(partition_index_, chunk);
+          source_.on_chunk_written(partition_index_, chunk.total_record_count());
         });
       });
     }
@@ -90,7 +100,8 @@ class PartitionWriter {
     request_.set_partition_count(partition_.count());
     const Result<v1::ScanResponse> response = scan_page();
     if (!response) return tl::unexpected(response.error());
-    if (std::cmp_not_equal(response->partition_tokens_size(), partition_.count())) {
+    if (std::cmp_not_equal(response->partition_tokens_size(), partition_.count()) ||
+        partition_.index() >= partition_.count()) {
       return make_error(ErrorCode::kFailedPrecondition, "keyspace {} has {} partitions; the base has {}",
                         partition_.keyspace(), response->partition_tokens_size(), partition_.count());
     }
@@ -104,10 +115,30 @@ class PartitionWriter {
     return {};
   }
 
+  // Removes a large value that the shared partition has too. Returns the bytes that this saves.
+  Result<size_t> omit_shared_value(v1::Record& record) {
+    const size_t size = record.value().data().size() + record.value().text().size();
+    if (size < kMinLargeBytes || partition_.has_outcomes()) return 0;
+    const Result<v1::Record*> shared = shared_values_ ? shared_values_->seek_record(record.key()) : nullptr;
+    // Its failure must not count as damage to this partition's own chunks, which abandons the base.
+    if (!shared && !is_object_damage(shared.error())) return tl::unexpected(shared.error());
+    if (!shared) shared_values_.reset();
+    if (!shared || *shared == nullptr || (*shared)->key() != record.key() ||
+        !is_same_value((*shared)->value(), record.value())) {
+      summary_.set_total_large_byte_count(summary_.total_large_byte_count() + size);
+      return 0;
+    }
+    record.clear_value();
+    summary_.set_total_omitted_byte_count(summary_.total_omitted_byte_count() + size);
+    return size;
+  }
+
   Result<wire::BaseChunk> scan_chunk() {
     wire::BaseChunk chunk;
     size_t byte_count = 0;
+    const uint64_t max_omitted_bytes = summary_.total_omitted_byte_count() + kMaxOmittedChunkBytes;
     while (!summary_.is_last() && byte_count < kTargetObjectBytes &&
+           summary_.total_omitted_byte_count() < max_omitted_bytes &&
            chunk.records_size() < kMaxChunkRecordCount) {
       Result<v1::ScanResponse> page =
           (request_.page_token().empty() ? open_snapshot() : Result<>()).and_then([&] {
@@ -128,6 +159,9 @@ class PartitionWriter {
         // A new snapshot starts at the last key.
         if (record.key() == last_key_) continue;
         last_key_ = record.key();
+        const Result<size_t> omitted_bytes = omit_shared_value(record);
+        if (!omitted_bytes) return tl::unexpected(omitted_bytes.error());
+        byte_count -= *omitted_bytes;
         *chunk.add_records() = std::move(record);
       }
     }
@@ -149,8 +183,22 @@ class PartitionWriter {
   // The latest chunk without its records.
   wire::BaseChunk summary_;
   std::string last_key_;
+  std::optional<PartitionReader> shared_values_;
   uint64_t chunk_count_ = 0;
 };
+
+// The caller reads the result from the store, and writes whatever is missing there.
+void delegate_partition(const RepositoryBase& base, int index, const BaseSource& source,
+                        const std::stop_token& stop) {
+  wire::Task task;
+  *task.mutable_base()->mutable_base() = isolate_partition(base, index);
+  task.mutable_base()->set_partition(index);
+  *task.mutable_base()->mutable_range() = source.range;
+  const TaskDispatcher::Callbacks callbacks{
+      .report_progress = std::bind_front(source.on_chunk_written, index),
+      .wait_until_saved = source.wait_until_saved};
+  std::ignore = source.nodes->try_run_task(task, {}, callbacks, stop);
+}
 
 }  // namespace
 
@@ -170,6 +218,7 @@ Result<RepositoryBase> plan_base(const std::string& prefix,
       RepositoryBase::Partition& partition = *base.add_partitions();
       partition.set_keyspace(keyspace);
       partition.set_has_outcomes(index == count);
+      partition.set_volume_count(volume_count);
       partition.set_index(index % count);
       partition.set_count(partition.has_outcomes() ? 1 : count);
     }
@@ -193,6 +242,34 @@ Result<Timestamp> read_max_snapshot_version(const Repository& repository, const 
   return version;
 }
 
+uint32_t choose_partition_count(const TaskDispatcher* nodes) {
+  // A power of two divides the usual volume counts. A volume allows few more snapshots than the maximum.
+  return std::clamp<uint32_t>(std::bit_ceil(nodes == nullptr ? 0 : nodes->get_node_count()), 8, 64);
+}
+
+Result<std::pair<RepositoryBase::Partition, Timestamp>> write_partition(const Repository& repository,
+                                                                        const RepositoryBase& base, int index,
+                                                                        BlockingClient& client,
+                                                                        const BaseSource& source,
+                                                                        const std::stop_token& stop) {
+  std::optional<PartitionWriter> writer;
+  Result<wire::BaseChunk> summary;
+  // Another follower, or a node that has stopped answering, writes chunks for a while. Each chunk continues
+  // the stored one before it.
+  do {
+    summary = writer.emplace(repository, base, index, client, source, stop).write_chunks();
+  } while (!summary && summary.error().code == ErrorCode::kAlreadyExists);
+  return summary.map([&](const wire::BaseChunk& last) {
+    RepositoryBase::Partition partition = base.partitions(index);
+    partition.set_chunk_count(writer->get_chunk_count());
+    partition.set_record_count(last.total_record_count());
+    partition.set_byte_count(last.total_byte_count());
+    partition.set_large_byte_count(last.total_large_byte_count());
+    partition.set_omitted_byte_count(last.total_omitted_byte_count());
+    return std::pair(std::move(partition), Timestamp{last.max_snapshot_version()});
+  });
+}
+
 Result<RepositoryBase> write_base(const Repository& repository, RepositoryBase base, const BaseSource& source,
                                   const std::stop_token& stop) {
   const RepositoryBase plan = base;
@@ -207,22 +284,15 @@ Result<RepositoryBase> write_base(const Repository& repository, RepositoryBase b
     const auto client = source.create_client();
     if (!client) return tl::unexpected(client.error());
     for (int index = next_partition++; index < plan.partitions_size(); index = next_partition++) {
-      std::optional<PartitionWriter> writer;
-      Result<wire::BaseChunk> summary;
-      // Another follower writes chunks until it loses a segment. Each chunk continues the stored one before
-      // it.
-      do {
-        summary = writer.emplace(repository, plan, index, **client, source, partitions_token).write_chunks();
-      } while (!summary && summary.error().code == ErrorCode::kAlreadyExists);
-      if (!summary) return tl::unexpected(summary.error());
+      if (plan.partitions(index).has_origin()) continue;
+      if (source.nodes != nullptr) delegate_partition(plan, index, source, partitions_token);
+      const auto written = write_partition(repository, plan, index, **client, source, partitions_token);
+      if (!written) return tl::unexpected(written.error());
+      const auto& [partition, version] = *written;
       const std::scoped_lock lock(mutex);
-      RepositoryBase::Partition& partition = *base.mutable_partitions(index);
-      partition.set_chunk_count(writer->get_chunk_count());
-      partition.set_record_count(summary->total_record_count());
-      partition.set_byte_count(summary->total_byte_count());
-      base.set_version(std::max(base.version(), summary->max_snapshot_version()));
-      if (!plan.partitions(index).has_outcomes())
-        base.set_record_count(base.record_count() + summary->total_record_count());
+      *base.mutable_partitions(index) = partition;
+      base.set_version(std::max(base.version(), version));
+      if (!partition.has_outcomes()) base.set_record_count(base.record_count() + partition.record_count());
     }
     return {};
   };

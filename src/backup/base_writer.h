@@ -20,8 +20,10 @@ struct BaseSource {
   // The prefix, and for a snapshot backup the key bounds.
   v1::ScanRequest range;
   int thread_count = 1;
-  // These are called on any thread. The first gets a partition's index and its latest chunk.
-  std::function<void(int, const wire::BaseChunk&)> on_chunk_written;
+  // If null, this process writes all partitions.
+  TaskDispatcher* nodes = nullptr;
+  // These are called on any thread. The first gets a partition's index, and the records that it has so far.
+  std::function<void(int, uint64_t)> on_chunk_written;
   std::function<void()> on_busy = [] {};
   // Blocks until a stored segment is complete up to the version, or a stop is requested. Is called on any
   // thread.
@@ -30,6 +32,17 @@ struct BaseSource {
 
 // The highest snapshot version of the chunks that `base` has so far.
 Result<Timestamp> read_max_snapshot_version(const Repository& repository, const RepositoryBase& base);
+
+// The number of a keyspace's partitions, unless the operator chooses one. `nodes` may be null.
+uint32_t choose_partition_count(const TaskDispatcher* nodes);
+
+// What write_base() does for one partition, in this process. Returns the partition as complete, and the
+// highest version of its snapshots.
+Result<std::pair<RepositoryBase::Partition, Timestamp>> write_partition(const Repository& repository,
+                                                                        const RepositoryBase& base, int index,
+                                                                        BlockingClient& client,
+                                                                        const BaseSource& source,
+                                                                        const std::stop_token& stop);
 
 // Writes the chunks that `base` lacks, and returns it as complete. Each partition continues after its last
 // chunk, also if another process wrote that chunk meanwhile. A partition with a page_token stays in that

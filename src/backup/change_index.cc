@@ -6,14 +6,21 @@
 #include <rocksdb/env_encryption.h>
 
 #include <array>
+#include <deque>
+#include <map>
 
 #include "common/check.h"
 #include "common/files.h"
+#include "common/keys.h"
 #include "common/stored_message.h"
 #include "common/token.h"
 
 namespace twinstore {
 namespace {
+
+// A page, with one more change, fits in a request.
+constexpr size_t kPageBytes = size_t{2} << 20;
+static_assert(2 * kPageBytes + kMaxValueBytes < kMaxRequestBytes);
 
 // AES-256 under a random key that only this process's memory holds.
 class ProcessKeyCipher final : public rocksdb::BlockCipher {
@@ -67,6 +74,29 @@ Result<> check_status(const rocksdb::Status& status) {
   return make_error(ErrorCode::kInternal, "cannot sort changes in --work-directory: {}", status.ToString());
 }
 
+// The changes of one group, from a position to the key `end_key`.
+class GroupCursor {
+ public:
+  GroupCursor(rocksdb::DB& database, uint8_t group, const std::string& position, const std::string& end_key)
+      : end_(static_cast<char>(group) + encode_key(end_key)), iterator_(database.NewIterator({})) {
+    iterator_->Seek(static_cast<char>(group) + position);
+  }
+
+  [[nodiscard]] bool is_valid() const { return iterator_->Valid() && iterator_->key().ToStringView() < end_; }
+  [[nodiscard]] Result<> get_status() const { return check_status(iterator_->status()); }
+  [[nodiscard]] std::string_view get_position() const { return iterator_->key().ToStringView().substr(1); }
+
+  v1::Change take_change() {
+    auto change = parse_stored<v1::Change>(iterator_->value().ToStringView());
+    iterator_->Next();
+    return change;
+  }
+
+ private:
+  const std::string end_;
+  const std::unique_ptr<rocksdb::Iterator> iterator_;
+};
+
 }  // namespace
 
 ChangeIndex::ChangeIndex(std::filesystem::path directory) : directory_(std::move(directory)) {}
@@ -96,23 +126,47 @@ Result<std::unique_ptr<ChangeIndex>> ChangeIndex::create(const std::filesystem::
   });
 }
 
-Result<> ChangeIndex::add_change(const v1::Change& change) {
+Result<> ChangeIndex::add_change(const v1::Change& change, uint8_t group) {
+  groups_.insert(group);
   rocksdb::WriteOptions options;
   options.disableWAL = true;
   // Adds of different transactions may share a version, and with different outcome keys also an id.
   const std::string key = fmt::format("{}{}{:016x}{:016x}", encode_key(change.record().key()), '\0',
                                       change.commit_version(), change_count_++);
-  return check_status(database_->Put(options, key, change.SerializeAsString()));
+  return check_status(database_->Put(options, static_cast<char>(group) + key, change.SerializeAsString()));
 }
 
+std::string ChangeIndex::make_cursor(const std::string& key) { return encode_key(key); }
+
 Result<> ChangeIndex::read_changes(const KeyRange& range, const ChangeHandler& handle_change) const {
-  const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator({}));
-  for (iterator->Seek(encode_key(range.start)); iterator->Valid(); iterator->Next()) {
-    auto change = parse_stored<v1::Change>(iterator->value().ToStringView());
-    if (change.record().key() >= range.end) break;
-    if (Result<> handled = handle_change(change); !handled) return handled;
+  std::deque<GroupCursor> cursors;
+  std::multimap<std::string_view, GroupCursor*> heads;
+  const auto add_head = [&](GroupCursor& cursor) {
+    if (cursor.is_valid()) heads.emplace(cursor.get_position(), &cursor);
+    return cursor.get_status();
+  };
+  Result<> status;
+  for (const uint8_t group : groups_) {
+    if (status)
+      status = add_head(cursors.emplace_back(*database_, group, make_cursor(range.start), range.end));
   }
-  return check_status(iterator->status());
+  while (status && !heads.empty()) {
+    GroupCursor& cursor = *heads.extract(heads.begin()).mapped();
+    v1::Change change = cursor.take_change();
+    status = handle_change(change).and_then([&] { return add_head(cursor); });
+  }
+  return status;
+}
+
+Result<wire::ChangePage> ChangeIndex::read_page(uint8_t group, const std::string& cursor,
+                                                const std::string& end_key) const {
+  wire::ChangePage page;
+  page.set_cursor(cursor);
+  GroupCursor changes(*database_, group, cursor, end_key);
+  for (size_t bytes = 0; changes.is_valid() && bytes < kPageBytes;)
+    bytes += (*page.add_changes() = changes.take_change()).ByteSizeLong();
+  if (changes.is_valid()) page.set_next_cursor(std::string(changes.get_position()));
+  return changes.get_status().map([&] { return std::move(page); });
 }
 
 void apply_change(const v1::Change& change, v1::Record& record) {

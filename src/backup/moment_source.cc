@@ -1,6 +1,7 @@
 #include "backup/moment_source.h"
 
 #include "backup/record_history.h"
+#include "backup/restore_part.h"
 #include "client/busy_retry.h"
 #include "common/keys.h"
 #include "common/runtime.h"
@@ -28,18 +29,21 @@ Result<Timeline> select_timeline(const Repository& repository, std::optional<Tim
 class MomentReader {
  public:
   MomentReader(const Repository& repository, Timeline timeline, RecordHistory::ChangeFilter is_needed,
-               std::filesystem::path work_directory)
+               RecordHistory::GroupSelector select_group, std::filesystem::path work_directory)
       : repository_(repository),
         timeline_(std::move(timeline)),
         is_needed_(std::move(is_needed)),
+        select_group_(std::move(select_group)),
         work_directory_(std::move(work_directory)) {}
 
   Result<> load_history() {
-    return RecordHistory::load(repository_, timeline_, is_needed_, work_directory_)
+    return RecordHistory::load(repository_, timeline_, is_needed_, work_directory_, select_group_)
         .map([&](RecordHistory history) { history_ = std::make_unique<RecordHistory>(std::move(history)); });
   }
 
-  // load_history() must have succeeded.
+  // For this method and the next, load_history() must have succeeded.
+  [[nodiscard]] const ChangeIndex& get_changes() const { return history_->get_changes(); }
+
   Result<> read_records(KeyRange range, const RecordHistory::RecordHandler& handle_record) {
     Result<> handled;
     const auto forward_record = [&](v1::Record& record) {
@@ -61,9 +65,24 @@ class MomentReader {
   const Repository& repository_;
   Timeline timeline_;
   const RecordHistory::ChangeFilter is_needed_;
+  const RecordHistory::GroupSelector select_group_;
   const std::filesystem::path work_directory_;
   std::unique_ptr<RecordHistory> history_;
 };
+
+void add_parts(const RepositoryBase& base, RestoreSource& source) {
+  for (int index = 0; index < base.partitions_size(); ++index) {
+    const RepositoryBase::Partition& partition = base.partitions(index);
+    // Earlier releases could not change a keyspace's volume count.
+    const uint32_t volume_count =
+        partition.volume_count() != 0 ? partition.volume_count() : source.volume_counts[partition.keyspace()];
+    if (partition.has_outcomes() || partition.has_origin() || volume_count == 0 || partition.count() == 0)
+      continue;
+    source.parts[partition.keyspace()]
+        .emplace_back(make_restore_part(base, index, volume_count, partition.count(), partition.index()))
+        .set_has_changes(true);
+  }
+}
 
 class RepositoryVerifier {
  public:
@@ -141,13 +160,32 @@ Result<RestoreSource> open_moment_source(const Repository& repository, std::opti
                           outcome_retention](Timestamp outcome_version) {
     return outcome_version + (outcome_retention + kOutcomeMargin) / 1us > last_version;
   };
+  // A keyspace may have been added since the newest base.
+  const auto changed_keyspaces = std::make_shared<std::set<std::string, std::less<>>>();
   const auto is_needed = [=](const v1::Change& change) {
     const std::string& key = change.record().key();
-    return key < kFirstRecordKey ? is_recent(change.commit_version()) : range.contains(key);
+    if (key < kFirstRecordKey) return is_recent(change.commit_version());
+    if (!range.contains(key)) return false;
+    if (!changed_keyspaces->contains(get_keyspace_name(key)))
+      changed_keyspaces->emplace(get_keyspace_name(key));
+    return true;
   };
-  const auto reader = std::make_shared<MomentReader>(repository, *timeline, is_needed, work_directory);
+  source.repository = &repository;
+  add_parts(*timeline->base, source);
+  const auto select_group = [parts = source.parts](const std::string& key) {
+    const auto found = parts.find(get_keyspace_name(key));
+    return static_cast<uint8_t>(found == parts.end() ? 0 : compute_part_index(found->second.front(), key));
+  };
+  const auto reader =
+      std::make_shared<MomentReader>(repository, *timeline, is_needed, select_group, work_directory);
   if (Result<> loaded = reader->load_history(); !loaded) return tl::unexpected(loaded.error());
-  source.read_records = std::bind_front(&MomentReader::read_records, reader, range);
+  for (const std::string& keyspace : *changed_keyspaces) source.volume_counts.try_emplace(keyspace);
+  source.read_range = [=](const KeyRange& keys, const RestoreSource::RecordHandler& handle_record) {
+    return reader->read_records(keys.intersect(range), handle_record);
+  };
+  source.read_changes = [=](uint8_t group, const std::string& cursor, const std::string& end_key) {
+    return reader->get_changes().read_page(group, cursor, end_key);
+  };
   source.read_outcomes = [=](const std::string& keyspace,
                              const RestoreSource::RecordHandler& handle_outcome) {
     return reader->read_records(KeyRange::from_prefix(get_outcome_prefix(keyspace)),

@@ -76,6 +76,11 @@ Result<ObjectCipher> ObjectCipher::read_key_file(const std::filesystem::path& pa
   return ObjectCipher(absl::HexStringToBytes(*text));
 }
 
+Result<ObjectCipher> ObjectCipher::from_key(std::string key) {
+  if (key.size() == kKeyBytes) return ObjectCipher(std::move(key));
+  return make_error(ErrorCode::kInvalidArgument, "the key has {} bytes; expected {}", key.size(), kKeyBytes);
+}
+
 ObjectCipher ObjectCipher::make_keyless() { return ObjectCipher(std::string(kKeyBytes, '\0')); }
 
 std::string ObjectCipher::encrypt_object(std::string_view identity, std::string_view plaintext) const {

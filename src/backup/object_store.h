@@ -47,6 +47,10 @@ class ObjectStore {
 
 inline constexpr size_t kMaxObjectBytes = size_t{256} << 20;
 
+inline constexpr std::string_view kS3Scheme = "s3://";
+
+// `location` is a directory or an s3:// URL.
+Result<std::unique_ptr<ObjectStore>> open_object_store(const std::string& location);
 // create_location() needs the parent of `path` to exist.
 std::unique_ptr<ObjectStore> open_directory_store(const std::string& path);
 // `location` is BUCKET or BUCKET/PATH. The endpoint and credentials come from the AWS_* environment

@@ -79,7 +79,8 @@ class ChangeMerger {
 
 Result<RecordHistory> RecordHistory::load(const Repository& repository, const Timeline& timeline,
                                           const ChangeFilter& is_needed,
-                                          const std::filesystem::path& work_directory) {
+                                          const std::filesystem::path& work_directory,
+                                          const GroupSelector& select_group) {
   if (!timeline.base->is_history_checked() && !repository.accepts_unchecked_bases()) {
     return make_error(
         ErrorCode::kFailedPrecondition,
@@ -93,7 +94,7 @@ Result<RecordHistory> RecordHistory::load(const Repository& repository, const Ti
     Result<> added;
     for (const v1::Change& change : segment.changes()) {
       if (added && change.commit_version() <= timeline.last_version && is_needed(change))
-        added = (*changes)->add_change(change);
+        added = (*changes)->add_change(change, select_group ? select_group(change.record().key()) : 0);
     }
     return added;
   };
@@ -103,18 +104,25 @@ Result<RecordHistory> RecordHistory::load(const Repository& repository, const Ti
 }
 
 Result<> RecordHistory::read_records(const KeyRange& range, const RecordHandler& handle_record) const {
-  return merge_changes(range, handle_record, nullptr);
+  return read_base_records(*repository_, *base_, range,
+                           std::bind_front(&ChangeIndex::read_changes, changes_.get(), range), handle_record);
 }
 
 Result<> RecordHistory::read_steps(const KeyRange& range, const StepHandler& handle_step) const {
-  return merge_changes(range, nullptr, handle_step);
+  return read_base_records(*repository_, *base_, range,
+                           std::bind_front(&ChangeIndex::read_changes, changes_.get(), range), nullptr,
+                           handle_step);
 }
 
-Result<> RecordHistory::merge_changes(const KeyRange& range, const RecordHandler& handle_record,
-                                      const StepHandler& handle_step) const {
-  ChangeMerger merger(*repository_, *base_, range, handle_record, handle_step);
-  return changes_->read_changes(range, [&](const v1::Change& change) { return merger.add_change(change); })
-      .and_then([&] { return merger.finish_records(range.end); });
+Result<> read_base_records(const Repository& repository, const RepositoryBase& base, const KeyRange& range,
+                           const ChangeSource& read_changes,
+                           const RecordHistory::RecordHandler& handle_record,
+                           const RecordHistory::StepHandler& handle_step) {
+  ChangeMerger merger(repository, base, range, handle_record, handle_step);
+  const auto add_change = [&](const v1::Change& change) { return merger.add_change(change); };
+  return (read_changes ? read_changes(add_change) : Result<>()).and_then([&] {
+    return merger.finish_records(range.end);
+  });
 }
 
 }  // namespace twinstore

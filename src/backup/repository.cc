@@ -8,6 +8,7 @@
 
 #include <deque>
 #include <future>
+#include <map>
 #include <optional>
 
 #include "common/token.h"
@@ -19,7 +20,6 @@ constexpr const char* kCatalogName = "catalog";
 constexpr const char* kSpareCatalogName = "spare-catalog";
 constexpr const char* kSegmentPrefix = "changes-";
 constexpr const char* kMarkerPrefix = "restore-";
-constexpr std::string_view kS3Scheme = "s3://";
 constexpr uint64_t kSegmentsPerDirectory = 10'000;
 constexpr size_t kReadAheadSegmentCount = 8;
 
@@ -27,13 +27,7 @@ std::string get_segment_name(uint64_t index) {
   return fmt::format("{}{:06}/{:010}", kSegmentPrefix, index / kSegmentsPerDirectory, index);
 }
 
-std::string get_base_prefix(const RepositoryBase& base) {
-  return fmt::format("base-{:010}/", base.first_segment());
-}
-
-std::string get_chunk_prefix(const RepositoryBase& base, int partition) {
-  return fmt::format("{}{:04}-", get_base_prefix(base), partition);
-}
+std::string get_base_prefix(uint64_t first_segment) { return fmt::format("base-{:010}/", first_segment); }
 
 std::string get_chunk_name(const RepositoryBase& base, int partition, uint64_t index) {
   return fmt::format("{}{:08}", get_chunk_prefix(base, partition), index);
@@ -52,6 +46,11 @@ Result<> check_stored_object(ObjectStore& store, const std::string& name, std::s
 }
 
 }  // namespace
+
+Result<std::unique_ptr<ObjectStore>> open_object_store(const std::string& location) {
+  if (location.starts_with(kS3Scheme)) return open_s3_store(location.substr(kS3Scheme.size()));
+  return open_directory_store(location);
+}
 
 bool is_object_damage(const Error& error) {
   // kInternal is an I/O error of a file.
@@ -77,6 +76,26 @@ uint64_t count_base_chunks(const RepositoryBase& base) {
   uint64_t chunk_count = 0;
   for (const RepositoryBase::Partition& partition : base.partitions()) chunk_count += partition.chunk_count();
   return chunk_count;
+}
+
+std::string get_chunk_prefix(const RepositoryBase& base, int partition) {
+  if (partition >= base.partitions_size() || !base.partitions(partition).has_origin())
+    return fmt::format("{}{:04}-", get_base_prefix(base.first_segment()), partition);
+  const RepositoryBase::Origin& origin = base.partitions(partition).origin();
+  return fmt::format("{}{:04}-", get_base_prefix(origin.first_segment()), origin.partition());
+}
+
+RepositoryBase isolate_partition(const RepositoryBase& base, int index) {
+  RepositoryBase isolated;
+  isolated.set_first_segment(base.first_segment());
+  isolated.set_version(base.version());
+  while (isolated.partitions_size() < index) isolated.add_partitions();
+  RepositoryBase::Partition& partition = *isolated.add_partitions() = base.partitions(index);
+  if (partition.has_shared_partition()) {
+    *isolated.add_partitions() = base.partitions(partition.shared_partition());
+    partition.set_shared_partition(index + 1);
+  }
+  return isolated;
 }
 
 uint64_t hash_change_token(const std::string& token) { return XXH64(token.data(), token.size(), 0); }
@@ -106,9 +125,7 @@ Result<Repository> Repository::open(const std::string& location, const std::file
   Result<ObjectCipher> cipher =
       key_file.empty() ? ObjectCipher::make_keyless() : ObjectCipher::read_key_file(key_file);
   if (!cipher) return tl::unexpected(cipher.error());
-  Result<std::unique_ptr<ObjectStore>> store = location.starts_with(kS3Scheme)
-                                                   ? open_s3_store(location.substr(kS3Scheme.size()))
-                                                   : open_directory_store(location);
+  Result<std::unique_ptr<ObjectStore>> store = open_object_store(location);
   if (!store) return tl::unexpected(store.error());
   return open(location, std::move(*store), std::move(*cipher)).map_error([&](Error error) {
     if (error.code == ErrorCode::kDataLoss && key_file.empty())
@@ -382,13 +399,16 @@ Result<> Repository::remove_chunk(const RepositoryBase& base, int partition, uin
 }
 
 Result<std::vector<std::string>> Repository::list_base_names(const RepositoryBase& base) const {
-  return list_names(get_base_prefix(base));
+  return list_names(get_base_prefix(base.first_segment()));
 }
 
 Result<bool> Repository::has_all_chunks(const RepositoryBase& base) const {
-  const Result<std::vector<std::string>> names = list_base_names(base);
-  if (!names) return tl::unexpected(names.error());
+  std::map<std::string, Result<std::vector<std::string>>> listings;
   for (int partition = 0; partition < base.partitions_size(); ++partition) {
+    const std::string prefix = get_chunk_prefix(base, partition);
+    const auto [listing, is_new] = listings.try_emplace(prefix.substr(0, prefix.find('/') + 1));
+    const auto& names = is_new ? listing->second = list_names(listing->first) : listing->second;
+    if (!names) return tl::unexpected(names.error());
     for (uint64_t index = 0; index < base.partitions(partition).chunk_count(); ++index) {
       const std::string name = get_chunk_name(base, partition, index);
       Result<bool> exists = std::ranges::binary_search(*names, name) ? true : has_object(name);

@@ -45,6 +45,13 @@ class Repository {
 
   [[nodiscard]] const std::string& get_location() const { return location_; }
   [[nodiscard]] bool is_directory() const;
+  // The location, for a process with another working directory.
+  [[nodiscard]] std::string get_absolute_location() const {
+    return is_directory() ? store_->get_address() : location_;
+  }
+  // Empty if there is no catalog.
+  [[nodiscard]] const std::string& get_id() const { return id_; }
+  [[nodiscard]] const ObjectCipher& get_cipher() const { return cipher_; }
   [[nodiscard]] const wire::RepositoryCatalog& get_catalog() const { return catalog_; }
   // Permits reads of the records in a base without is_history_checked.
   void accept_unchecked_bases() { accepts_unchecked_bases_ = true; }
@@ -145,6 +152,10 @@ uint64_t pass_skip(const wire::RepositoryCatalog& catalog, uint64_t index);
 // The index after the last segment before `end` that is not skipped.
 uint64_t rewind_skip(const wire::RepositoryCatalog& catalog, uint64_t end);
 uint64_t count_base_chunks(const RepositoryBase& base);
+// Starts the names of the partition's chunks. It is equal in all bases that have those chunks.
+std::string get_chunk_prefix(const RepositoryBase& base, int partition);
+// `base`, with all partitions empty but the one at `index` and its shared partition.
+RepositoryBase isolate_partition(const RepositoryBase& base, int index);
 
 uint64_t hash_change_token(const std::string& token);
 Result<wire::ChangePosition> parse_change_token(const std::string& token);

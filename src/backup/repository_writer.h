@@ -45,6 +45,10 @@ class RepositoryWriter {
     return plan_maintenance(catalog_, options_.schedule, now);
   }
 
+  // It is stored with the next segment.
+  void set_configuration(wire::ClusterSettings configuration) {
+    *catalog_.mutable_configuration() = std::move(configuration);
+  }
   // Sets the `skip` of `segment`.
   Result<> append_segment(wire::ChangeSegment& segment);
 

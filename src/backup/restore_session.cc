@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "backup/restore_source.h"
 #include "backup/stored_record_reader.h"
 #include "common/key_range.h"
 #include "common/page_token.h"
@@ -103,10 +104,13 @@ Result<ClusterIdentity> identify_clusters(BlockingClient& client, CallOptions op
   return cluster;
 }
 
-Result<> RestoreSession::begin_restore(bool has_outcomes) {
-  const Result<ClusterIdentity> cluster = identify_clusters(client_, options_, restore_);
+Result<std::vector<RestoreSession>> RestoreSession::begin_sessions(
+    BlockingClient& client, CallOptions options, v1::Restore restore, bool has_outcomes,
+    const std::vector<std::string>& keyspaces) {
+  const Result<ClusterIdentity> cluster = identify_clusters(client, options, restore);
   if (!cluster) return tl::unexpected(cluster.error());
-  const Result<v1::ScanResponse> snapshot = probe_snapshot();
+  RestoreSession whole(client, options, restore);
+  const Result<v1::ScanResponse> snapshot = whole.probe_snapshot();
   if (!snapshot) return tl::unexpected(snapshot.error());
   if (!snapshot->partition_tokens().empty()) {
     // Partitions stay on the owners only if a volume refuses writes. An unfinished restore would block its
@@ -117,19 +121,28 @@ Result<> RestoreSession::begin_restore(bool has_outcomes) {
                         "a volume of the key range has one failure domain left, and a write needs two");
     }
   }
-  restore_.set_id(generate_restore_id());
   // A range without volumes has no snapshot.
-  restore_.set_begin_version(snapshot->snapshot_version());
-  restore_.set_updates_outcomes(true);
+  restore.set_begin_version(snapshot->snapshot_version());
+  restore.set_updates_outcomes(true);
+  std::vector<RestoreSession> sessions;
+  sessions.reserve(keyspaces.size());
+  for (const std::string& keyspace : keyspaces)
+    sessions.push_back({client, options, narrow_to_keyspace(restore, keyspace)});
+  if (keyspaces.empty()) sessions.push_back({client, options, restore});
+  for (RestoreSession& session : sessions) session.restore_.set_id(generate_restore_id());
   // The second snapshot waits for the writes that their owners admitted before they knew of the restore.
-  return announce_restore()
-      .and_then([&] { return probe_snapshot(); })
+  return whole.announce_restores(sessions)
+      .and_then([&] { return whole.probe_snapshot(); })
       .and_then([&](const v1::ScanResponse&) {
-        return client_.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(),
-                                                            options_);
+        return client.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(),
+                                                           options);
       })
       .map([&](const v1::ListRestoresResponse& list) {
-        restorer_ = std::make_unique<OutcomeRestorer>(restore_, *cluster, list.restores(), has_outcomes);
+        for (RestoreSession& session : sessions) {
+          session.restorer_ =
+              std::make_unique<OutcomeRestorer>(session.restore_, *cluster, list.restores(), has_outcomes);
+        }
+        return std::move(sessions);
       });
 }
 
@@ -181,7 +194,7 @@ Result<> RestoreSession::restore_outcomes(RestorePhase phase, const std::string&
 Result<> RestoreSession::finish_records(const ImportCounts& counts) {
   return probe_snapshot().and_then([&](const v1::ScanResponse& snapshot) {
     restore_.set_records_version(std::max(counts.max_version, snapshot.snapshot_version()));
-    return announce_restore();
+    return announce_restores({this, 1});
   });
 }
 
@@ -193,10 +206,13 @@ Result<> RestoreSession::finish_restore(const ImportCounts& counts) {
   return change_map("FinishRestore", request);
 }
 
-Result<> RestoreSession::announce_restore() {
+Result<> RestoreSession::announce_restores(std::span<const RestoreSession> sessions) {
   v1::BeginRestoreRequest request;
-  *request.mutable_restore() = restore_;
-  request.mutable_restore()->clear_source_restores();
+  for (const RestoreSession& session : sessions) {
+    v1::Restore& restore =
+        request.has_restore() ? *request.add_further_restores() : *request.mutable_restore();
+    (restore = session.restore_).clear_source_restores();
+  }
   return change_map("BeginRestore", request);
 }
 

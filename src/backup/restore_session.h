@@ -15,13 +15,14 @@ class RestoreSession {
   // Passes outcomes to its argument in key order.
   using OutcomeSource = std::function<Result<>(const std::function<Result<>(v1::Record&)>&)>;
 
-  // `restore` needs no id, begin_version and end_version.
-  RestoreSession(BlockingClient& client, CallOptions options, v1::Restore restore)
-      : client_(client), options_(options), restore_(std::move(restore)) {}
+  // Begins one session for each of `keyspaces`, in one map revision, or without keyspaces one for the whole
+  // range of `restore`. That needs no id, begin_version and end_version. From then until its
+  // finish_restore(), only a session writes its range. `has_outcomes` is false for a backup format without
+  // outcomes.
+  static Result<std::vector<RestoreSession>> begin_sessions(BlockingClient& client, CallOptions options,
+                                                            v1::Restore restore, bool has_outcomes,
+                                                            const std::vector<std::string>& keyspaces = {});
 
-  // From its return until finish_restore(), only this restore writes its range. `has_outcomes` is false for a
-  // backup format without outcomes.
-  Result<> begin_restore(bool has_outcomes);
   // See OutcomeRestorer.
   void record_difference(std::string_view key, bool is_kept) { restorer_->record_difference(key, is_kept); }
   // Call it in each phase for each keyspace in the range.
@@ -31,14 +32,16 @@ class RestoreSession {
   Result<> finish_records(const ImportCounts& counts);
   Result<> finish_restore(const ImportCounts& counts);
 
-  // Starts the id of each transaction that writes the restore's records.
-  [[nodiscard]] std::string get_id_prefix() const { return make_restore_id_prefix(restore_.id()); }
+  [[nodiscard]] const v1::Restore& get_restore() const { return restore_; }
 
  private:
+  RestoreSession(BlockingClient& client, CallOptions options, v1::Restore restore)
+      : client_(client), options_(options), restore_(std::move(restore)) {}
+
   // Opens a snapshot of the range, and releases it. The response has its version and partition
   // token.
   Result<v1::ScanResponse> probe_snapshot();
-  Result<> announce_restore();
+  Result<> announce_restores(std::span<const RestoreSession> sessions);
   // Returns once every running node, and every owner in the range's keyspaces, knows the change.
   Result<> change_map(std::string_view method, const google::protobuf::Message& request);
 

@@ -21,6 +21,11 @@ Result<> narrow_range(v1::Restore& description, const v1::ScanRequest& selection
   return {};
 }
 
+v1::Restore narrow_to_keyspace(v1::Restore restore, const std::string& keyspace) {
+  restore.set_prefix(std::max(restore.prefix(), keyspace + '/'));
+  return restore;
+}
+
 Result<RestoreSource> describe_backup(const wire::BackupManifest& manifest,
                                       const v1::ScanRequest& selection) {
   if (!manifest.is_complete())
@@ -47,8 +52,7 @@ Result<RestoreSource> open_backup_source(const BackupDirectory& directory, const
   if (!manifest) return tl::unexpected(manifest.error());
   Result<RestoreSource> source = describe_backup(*manifest, selection);
   if (!source) return source;
-  source->read_records = [=, range = KeyRange::from_bounds(source->description)](
-                             const RestoreSource::RecordHandler& handle_record) {
+  source->read_range = [=](const KeyRange& range, const RestoreSource::RecordHandler& handle_record) {
     return directory.read_records(*manifest, [&](v1::Record& record) {
       return range.contains(record.key()) ? handle_record(record) : Result<>();
     });
@@ -77,9 +81,12 @@ Result<RestoreSource> rename_keyspace(RestoreSource source, const std::string& k
   source.read_outcomes = [](const std::string&, const RestoreSource::RecordHandler&) { return Result<>(); };
   if (const auto count = source.volume_counts.find(old_keyspace); count != source.volume_counts.end())
     source.volume_counts[keyspace] = count->second;
-  source.read_records = [=, read_records =
-                                source.read_records](const RestoreSource::RecordHandler& handle_record) {
-    return read_records([&](v1::Record& record) -> Result<> {
+  // A key without a tag changes its volume with its keyspace.
+  source.parts.clear();
+  source.read_range = [=, read_range = source.read_range](KeyRange range,
+                                                          const RestoreSource::RecordHandler& handle_record) {
+    for (std::string* bound : {&range.start, &range.end}) bound->replace(0, keyspace.size(), old_keyspace);
+    return read_range(range, [&](v1::Record& record) -> Result<> {
       record.mutable_key()->replace(0, old_keyspace.size(), keyspace);
       if (record.key().size() <= kMaxKeyBytes) return handle_record(record);
       return make_error(ErrorCode::kInvalidArgument, "key {} would exceed {} bytes", quote_text(record.key()),

@@ -2,28 +2,48 @@
 
 #include <map>
 
-#include "twinstore/v1/restore.pb.h"
+#include "common/key_range.h"
+#include "twinstore/wire/backup_task.pb.h"
 #include "upgrade/backup/backup_directory.h"
 
 namespace twinstore {
+
+class Repository;
 
 // The state that a restore brings a key range to. Each read passes on its records in key order, and may be
 // repeated.
 struct RestoreSource {
   using RecordHandler = std::function<Result<>(v1::Record&)>;
 
+  [[nodiscard]] Result<> read_records(const RecordHandler& handle_record) const {
+    return read_range(KeyRange::from_bounds(description), handle_record);
+  }
+
   // The key range and the fields named source_*.
   v1::Restore description;
   // False for backup format 2, whose source_version is also inexact.
   bool has_outcomes = true;
+  // Has every keyspace with records, unless there is no `repository`. A count of 0 is unknown.
   std::map<std::string, uint32_t, std::less<>> volume_counts;
-  std::function<Result<>(const RecordHandler&)> read_records;
+  // The range lies within that of `description`.
+  std::function<Result<>(const KeyRange&, const RecordHandler&)> read_range;
   // The keys are those of a scan with outcome_keyspace.
   std::function<Result<>(const std::string& keyspace, const RecordHandler&)> read_outcomes;
+  // Null for backup formats 2 and 3, of which every read takes all chunks.
+  const Repository* repository = nullptr;
+  // By keyspace: the parts that together have its records, and can be read in parallel.
+  std::map<std::string, std::vector<wire::RestorePart>, std::less<>> parts;
+  // For parts with `has_changes`. See ChangeIndex::read_page().
+  std::function<Result<wire::ChangePage>(uint8_t group, const std::string& cursor,
+                                         const std::string& end_key)>
+      read_changes;
 };
 
 // The keys that are both in `description` and in `selection`. Fails if there is none.
 Result<> narrow_range(v1::Restore& description, const v1::ScanRequest& selection);
+
+// `keyspace` overlaps the range of `restore`.
+v1::Restore narrow_to_keyspace(v1::Restore restore, const std::string& keyspace);
 
 // The part of a snapshot backup that is in `selection`, without its read functions. Fails unless it is
 // complete.

@@ -1,5 +1,7 @@
 #include "backup/retention.h"
 
+#include <set>
+
 #include "cluster/restore_history.h"
 #include "common/runtime.h"
 
@@ -86,8 +88,15 @@ Result<bool> has_marker_before_bases(const Repository& repository, const wire::R
 Result<> delete_expired_objects(const Repository& repository, const wire::RepositoryCatalog& catalog,
                                 const std::stop_token& stop) {
   const auto stopped = make_error(ErrorCode::kAborted, "the deletion was stopped");
+  // Shared chunks are deleted with the last base that has them.
+  std::set<std::string> live_prefixes;
+  for (const RepositoryBase& base : catalog.bases()) {
+    for (int partition = 0; partition < base.partitions_size(); ++partition)
+      live_prefixes.insert(get_chunk_prefix(base, partition));
+  }
   for (const RepositoryBase& base : catalog.expired_bases()) {
     for (int partition = 0; partition < base.partitions_size(); ++partition) {
+      if (live_prefixes.contains(get_chunk_prefix(base, partition))) continue;
       const Result<uint64_t> count = repository.count_chunks(base, partition);
       if (!count) return tl::unexpected(count.error());
       // From the last, so that the rest can be counted after an interruption.

@@ -3,8 +3,10 @@
 #include <mutex>
 #include <numeric>
 
-#include "backup/base_reader.h"
 #include "backup/base_writer.h"
+#include "backup/cluster_configuration.h"
+#include "backup/record_history.h"
+#include "backup/restore_part.h"
 #include "backup/retention.h"
 #include "cluster/restore_history.h"
 #include "common/keys.h"
@@ -44,12 +46,13 @@ Result<RepositoryBase> open_snapshots(BlockingClient& client, CallOptions option
   manifest.set_snapshot_micros(has_volumes ? *version
                                            : std::chrono::system_clock::now().time_since_epoch() / 1us);
   // The keyspaces are listed after the records' snapshot, so they include all of its keyspaces.
-  const auto volume_counts = client.get_volume_counts(options);
-  if (!volume_counts) return tl::unexpected(volume_counts.error());
-  for (const auto& [name, volume_count] : *volume_counts) {
+  const auto listing =
+      client.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options);
+  if (!listing) return tl::unexpected(listing.error());
+  for (const v1::ListRestoresResponse::Keyspace& listed : listing->keyspaces()) {
     wire::BackupManifest::Keyspace& keyspace = *manifest.add_keyspaces();
-    keyspace.set_name(name);
-    keyspace.set_volume_count(volume_count);
+    keyspace.set_name(listed.name());
+    keyspace.set_volume_count(listed.volume_count());
     if (!has_volumes || !KeyRange::from_bounds(range).overlaps_keyspace(keyspace.name())) continue;
     v1::ScanRequest request;
     request.set_outcome_keyspace(keyspace.name());
@@ -82,6 +85,9 @@ Result<> begin_snapshot(BlockingClient& client, CallOptions options, Repository&
   manifest.mutable_scan()->clear_partition_count();
   Result<RepositoryBase> base = open_snapshots(client, options, range, manifest, observer);
   if (!base) return tl::unexpected(base.error());
+  Result<wire::ClusterSettings> configuration = read_configuration(client, options, repository);
+  if (!configuration) return tl::unexpected(configuration.error());
+  *catalog.mutable_configuration() = std::move(*configuration);
   // A new name, so that no chunk of an earlier snapshot is taken for one of this.
   base->set_first_segment(catalog.bases().empty() ? 1 : catalog.bases(0).first_segment() + 1);
   catalog.mutable_expired_bases()->MergeFrom(catalog.bases());
@@ -91,7 +97,7 @@ Result<> begin_snapshot(BlockingClient& client, CallOptions options, Repository&
 }
 
 Result<> finish_snapshot(const ClientFactory& create_client, CallOptions options, Repository& repository,
-                         const BackupObserver& observer) {
+                         const BackupObserver& observer, TaskDispatcher* nodes) {
   wire::RepositoryCatalog catalog = repository.get_catalog();
   wire::BackupManifest& manifest = *catalog.mutable_snapshot();
   std::mutex mutex;
@@ -105,11 +111,12 @@ Result<> finish_snapshot(const ClientFactory& create_client, CallOptions options
                           .options = options,
                           .range = manifest.scan(),
                           .thread_count = catalog.bases(0).partitions_size(),
+                          .nodes = nodes,
                           .on_chunk_written =
-                              [&](int partition, const wire::BaseChunk& chunk) {
+                              [&](int partition, uint64_t record_count) {
                                 const std::scoped_lock lock(mutex);
                                 if (!catalog.bases(0).partitions(partition).has_outcomes())
-                                  record_counts[partition] = chunk.total_record_count();
+                                  record_counts[partition] = record_count;
                                 report_progress("saved");
                               },
                           .on_busy =
@@ -175,19 +182,18 @@ Result<> check_location(const Repository& repository, const std::string& cluster
   return {};
 }
 
-Result<> read_snapshot_records(const Repository& repository, const KeyRange& range,
-                               const RestoreSource::RecordHandler& handle_record) {
-  BaseReader reader(repository, repository.get_catalog().bases(0), range);
-  v1::Record record;
-  for (std::string key = range.start;;) {
-    const Result<v1::Record*> stored = reader.seek_record(key);
-    if (!stored || *stored == nullptr || !range.contains((*stored)->key())) return stored.map([](auto*) {});
-    // The reader still needs the stored key.
-    key.assign((*stored)->key()).push_back('\0');
-    record.set_key((*stored)->key());
-    record.set_version((*stored)->version());
-    record.set_allocated_value((*stored)->release_value());
-    if (Result<> handled = handle_record(record); !handled) return handled;
+// A scan numbers its volumes in the order of the manifest's keyspaces, and deals them to its partitions.
+void add_parts(const wire::BackupManifest& manifest, const RepositoryBase& base, RestoreSource& source) {
+  const auto count = static_cast<uint32_t>(
+      std::ranges::count(base.partitions(), false, &RepositoryBase::Partition::has_outcomes));
+  uint32_t first_volume = 0;
+  for (const wire::BackupManifest::Keyspace& keyspace : manifest.keyspaces()) {
+    if (!KeyRange::from_bounds(manifest.scan()).overlaps_keyspace(keyspace.name())) continue;
+    for (uint32_t index = 0; index < count; ++index) {
+      source.parts[keyspace.name()].push_back(make_restore_part(
+          base, static_cast<int>((first_volume + index) % count), keyspace.volume_count(), count, index));
+    }
+    first_volume += keyspace.volume_count();
   }
 }
 
@@ -195,7 +201,7 @@ Result<> read_snapshot_records(const Repository& repository, const KeyRange& ran
 
 Result<wire::BackupManifest> create_backup(const ClientFactory& create_client, CallOptions options,
                                            Repository& repository, const v1::ScanRequest& range,
-                                           const BackupObserver& observer) {
+                                           const BackupObserver& observer, TaskDispatcher* nodes) {
   const auto client = create_client();
   if (!client) return tl::unexpected(client.error());
   const auto routes = (*client)->get_routes(options);
@@ -207,7 +213,7 @@ Result<wire::BackupManifest> create_backup(const ClientFactory& create_client, C
   const auto get_manifest = [&] { return repository.get_catalog().snapshot(); };
   if (repository.get_catalog().has_snapshot()) {
     observer.report_notice("resuming the interrupted backup");
-    const Result<> resumed = finish_snapshot(create_client, options, repository, observer);
+    const Result<> resumed = finish_snapshot(create_client, options, repository, observer, nodes);
     if (resumed ||
         (resumed.error().code != ErrorCode::kAborted && resumed.error().code != ErrorCode::kDataLoss))
       return resumed.map(get_manifest);
@@ -218,7 +224,7 @@ Result<wire::BackupManifest> create_backup(const ClientFactory& create_client, C
   for (int snapshot_count = 1;; ++snapshot_count) {
     const Result<> saved =
         begin_snapshot(**client, options, repository, routes->cluster_id(), range, observer).and_then([&] {
-          return finish_snapshot(create_client, options, repository, observer);
+          return finish_snapshot(create_client, options, repository, observer, nodes);
         });
     if (saved || saved.error().code != ErrorCode::kAborted || snapshot_count == kMaxSnapshotCount)
       return saved.map(get_manifest);
@@ -229,16 +235,21 @@ Result<wire::BackupManifest> create_backup(const ClientFactory& create_client, C
 Result<RestoreSource> open_snapshot_source(const Repository& repository, const v1::ScanRequest& selection) {
   Result<RestoreSource> source = describe_backup(repository.get_catalog().snapshot(), selection);
   if (!source) return source;
-  const KeyRange range = KeyRange::from_bounds(source->description)
-                             .intersect({std::string(kFirstRecordKey), std::string(kEndRecordKey)});
-  source->read_records = std::bind_front(read_snapshot_records, std::cref(repository), range);
-  source->read_outcomes = [&repository](const std::string& keyspace,
-                                        const RestoreSource::RecordHandler& handle_outcome) {
-    return read_snapshot_records(repository, KeyRange::from_prefix(get_outcome_prefix(keyspace)),
-                                 [&](v1::Record& outcome) {
-                                   outcome.set_key(unqualify_outcome_key(outcome.key()));
-                                   return handle_outcome(outcome);
-                                 });
+  const RepositoryBase& base = repository.get_catalog().bases(0);
+  source->repository = &repository;
+  add_parts(repository.get_catalog().snapshot(), base, *source);
+  source->read_range = [&](const KeyRange& range, const RestoreSource::RecordHandler& handle_record) {
+    return read_base_records(repository, base,
+                             range.intersect({std::string(kFirstRecordKey), std::string(kEndRecordKey)}),
+                             nullptr, handle_record);
+  };
+  source->read_outcomes = [&](const std::string& keyspace,
+                              const RestoreSource::RecordHandler& handle_outcome) {
+    return read_base_records(repository, base, KeyRange::from_prefix(get_outcome_prefix(keyspace)), nullptr,
+                             [&](v1::Record& outcome) {
+                               outcome.set_key(unqualify_outcome_key(outcome.key()));
+                               return handle_outcome(outcome);
+                             });
   };
   return source;
 }

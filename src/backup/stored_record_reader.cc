@@ -25,12 +25,16 @@ Result<const v1::Record*> StoredRecordReader::peek_record() {
 
 Result<v1::ScanResponse> StoredRecordReader::scan_page() {
   // A report may get another report's earlier snapshot, unless it asks for partitions.
-  if (request_.page_token().empty() && options_.priority == WorkClass::kReport) {
+  if (request_.page_token().empty() && (partition_count_ > 1 || options_.priority == WorkClass::kReport)) {
     v1::ScanRequest partitioned = request_;
-    partitioned.set_partition_count(1);
+    partitioned.set_partition_count(partition_count_);
     Result<v1::ScanResponse> snapshot = client_.scan_bulk_page(partitioned, options_, [] {});
     if (!snapshot || snapshot->partition_tokens().empty()) return snapshot;
-    request_.set_page_token(snapshot->partition_tokens(0));
+    if (snapshot->partition_tokens_size() != partition_count_) {
+      return make_error(ErrorCode::kUnimplemented, "the cluster's scan has {} partitions instead of {}",
+                        snapshot->partition_tokens_size(), partition_count_);
+    }
+    request_.set_page_token(snapshot->partition_tokens(partition_index_));
   }
   return client_.scan_bulk_page(request_, options_, [] {});
 }

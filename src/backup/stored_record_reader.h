@@ -11,8 +11,14 @@ v1::ScanRequest make_outcome_scan(const std::string& keyspace);
 // It sees every commit that was acknowledged before its first read.
 class StoredRecordReader {
  public:
-  StoredRecordReader(BlockingClient& client, CallOptions options, v1::ScanRequest request)
-      : client_(client), options_(options), request_(std::move(request)) {}
+  // It reads one of `partition_count` partitions. If the scan has fewer, it fails with kUnimplemented.
+  StoredRecordReader(BlockingClient& client, CallOptions options, v1::ScanRequest request,
+                     int partition_count = 1, int partition_index = 0)
+      : client_(client),
+        options_(options),
+        request_(std::move(request)),
+        partition_count_(partition_count),
+        partition_index_(partition_index) {}
 
   // Returns null at the end of the range.
   Result<const v1::Record*> peek_record();
@@ -25,6 +31,8 @@ class StoredRecordReader {
   BlockingClient& client_;
   CallOptions options_;
   v1::ScanRequest request_;
+  int partition_count_;
+  int partition_index_;
   v1::ScanResponse page_;
   std::string last_key_;
   int index_ = 0;

@@ -3,6 +3,8 @@
 #include <fmt/chrono.h>
 
 #include "backup/backup.h"
+#include "backup/base_writer.h"
+#include "backup/cluster_configuration.h"
 #include "backup/moment_source.h"
 #include "backup/restore_session.h"
 #include "backup/retention.h"
@@ -24,9 +26,10 @@ struct BackupArguments : RepositoryArguments {
   std::optional<Timestamp> version;
   std::string target_keyspace;
   v1::ScanRequest range;
-  uint32_t partition_count = 8;
+  uint32_t partition_count = 0;
   ExistingRecords existing = ExistingRecords::kRefuse;
   bool is_dry_run = false;
+  bool restores_configuration = false;
   bool has_no_pending_resends = false;
   bool is_json = false;
 };
@@ -43,17 +46,21 @@ int print_manifest(const wire::BackupManifest& manifest, bool is_json) {
 }
 
 int print_counts(const RestoreCounts& counts, const BackupArguments& arguments, bool is_json) {
+  if (!counts.finished_keyspaces().empty()) {
+    fmt::print(stderr, "This run continues an interrupted one, without the keyspaces that it finished: {}\n",
+               fmt::join(counts.finished_keyspaces(), ", "));
+  }
   if (is_json) {
     fmt::print("{{\"missingCount\":{},\"equalCount\":{},\"differentCount\":{},\"extraCount\":{}}}\n",
-               counts.missing_count, counts.equal_count, counts.different_count, counts.extra_count);
+               counts.missing_count(), counts.equal_count(), counts.different_count(), counts.extra_count());
     return 0;
   }
   const bool is_replacing = arguments.existing == ExistingRecords::kReplace;
   fmt::print(
       "{}: {} missing records written, {} already equal, {} different records {}, {} records outside the "
       "backup {}\n",
-      arguments.is_dry_run ? "Dry run" : "Restored", counts.missing_count, counts.equal_count,
-      counts.different_count, is_replacing ? "replaced" : "kept", counts.extra_count,
+      arguments.is_dry_run ? "Dry run" : "Restored", counts.missing_count(), counts.equal_count(),
+      counts.different_count(), is_replacing ? "replaced" : "kept", counts.extra_count(),
       is_replacing ? "deleted" : "kept");
   return 0;
 }
@@ -65,9 +72,12 @@ Result<int> run_create(const BackupArguments& arguments, const ClientArguments& 
   if (!repository) return tl::unexpected(repository.error());
   audit_transfer(**client, v1::AuditTransferRequest::KIND_BACKUP, describe_range(arguments.range));
   v1::ScanRequest range = arguments.range;
-  range.set_partition_count(arguments.partition_count);
+  const std::unique_ptr<TaskDispatcher> nodes = find_task_nodes(client_arguments, *repository, **client);
+  range.set_partition_count(arguments.partition_count != 0 ? arguments.partition_count
+                                                           : choose_partition_count(nodes.get()));
   return create_backup([&] { return client_arguments.create_client({}); },
-                       client_arguments.get_call_options(), *repository, range, make_backup_observer())
+                       client_arguments.get_call_options(), *repository, range, make_backup_observer(),
+                       nodes.get())
       .map([&](const auto& manifest) {
         if (arguments.key_file.empty())
           fmt::print(stderr, "The backup is not encrypted, because --key-file was not given.\n");
@@ -86,6 +96,10 @@ Result<RestoreSource> open_source(const BackupArguments& arguments, std::optiona
       return open_snapshot_source(*repository, arguments.range);
     return get_outcome_retention()
         .and_then([&](Duration retention) {
+          if (arguments.restores_configuration) {
+            const wire::ClusterSettings& saved = repository->get_catalog().configuration();
+            retention = std::max(retention, parse_settings(saved.values()).outcome_retention);
+          }
           return open_moment_source(*repository, arguments.version, arguments.range, arguments.work_directory,
                                     retention);
         })
@@ -161,22 +175,39 @@ Result<v1::Restore> retain_moment(BlockingClient& client, CallOptions options,
 Result<int> restore_source(BlockingClient& client, const RestoreSource& source,
                            const BackupArguments& arguments, const ClientArguments& client_arguments) {
   const CallOptions options = client_arguments.get_call_options();
-  Result<RestoreCounts> counts = compare_backup(client, options, source, make_backup_observer());
+  const BackupObserver observer = make_backup_observer();
+  RestoreOptions restore_options{.allows_missing_keyspaces = arguments.restores_configuration};
+  std::optional<ConfigurationRestorer> configuration;
+  if (arguments.restores_configuration) {
+    if (source.repository == nullptr || !source.repository->get_catalog().has_configuration()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "--with-configuration needs a backup that release 0.3.0 or a later one has written");
+    }
+    configuration.emplace(client, options, *source.repository, observer.report_notice);
+    restore_options.prepare_service =
+        std::bind_front(&ConfigurationRestorer::restore_tokens, &*configuration);
+  }
+  const std::unique_ptr<TaskDispatcher> nodes =
+      source.parts.empty() ? nullptr : find_task_nodes(client_arguments, *source.repository, client);
+  restore_options.nodes = nodes.get();
+  Result<RestoreCounts> counts = compare_backup(client, options, source, observer, restore_options);
   if (counts && !arguments.has_no_pending_resends)
     counts = check_resend_safety(client, options, source, *counts).map([&] { return *counts; });
   if (!counts) return tl::unexpected(counts.error());
-  if (arguments.existing == ExistingRecords::kRefuse && !counts->first_conflict_key.empty()) {
+  if (arguments.existing == ExistingRecords::kRefuse && !counts->first_conflict_key().empty()) {
     fmt::print(
         stderr,
         "twinstore: in the backup's key range, {} records differ from the backup and {} are not in it; the "
         "first is {}.\nNothing was restored. Choose --existing keep or --existing replace.\n",
-        counts->different_count, counts->extra_count, quote_text(counts->first_conflict_key));
+        counts->different_count(), counts->extra_count(), quote_text(counts->first_conflict_key()));
     return kExitConditionFailed;
   }
   constexpr std::string_view kAdvice = "The restore may be partial. Run it again to continue.";
   if (!arguments.is_dry_run) {
     exit_on_termination(kAdvice);
-    counts = restore_backup(client, options, source, arguments.existing, *counts, make_backup_observer());
+    counts = (configuration ? configuration->restore_keyspaces_and_settings() : Result<>()).and_then([&] {
+      return restore_backup(client, options, source, arguments.existing, *counts, observer, restore_options);
+    });
   }
   if (counts) return print_counts(*counts, arguments, client_arguments.is_json);
   if (counts.error().code == ErrorCode::kPermissionDenied) return tl::unexpected(counts.error());
@@ -231,10 +262,10 @@ void add_backup_commands(CLI::App& app) {
   add_repository_options(*create, *arguments);
   add_range_options(*create, arguments->range);
   create
-      ->add_option("--partitions", arguments->partition_count,
-                   "Scans that run in parallel; a resumed backup keeps its own count")
-      ->check(CLI::Range(1, 256))
-      ->capture_default_str();
+      ->add_option(
+          "--partitions", arguments->partition_count,
+          "Scans that run in parallel; if unset, at least 8, and one for each node that can write LOCATION")
+      ->check(CLI::Range(1, 256));
   set_action(*create, [arguments,
                        client = add_client_options(*create, {.priority = "report", .timeout_seconds = 45})] {
     return run_create(*arguments, *client);
@@ -252,10 +283,14 @@ void add_backup_commands(CLI::App& app) {
   add_moment_option(*restore, "--at", arguments->version,
                     "The moment of a continuous backup; if unset, its newest")
       ->needs(key_file);
+  CLI::Option* with_configuration = restore->add_flag(
+      "--with-configuration", arguments->restores_configuration,
+      "Also add the backup's keyspaces and tokens that the cluster lacks, and apply its settings");
   restore
       ->add_option("--into", arguments->target_keyspace,
                    "Write the records of PREFIX to this keyspace instead")
-      ->check(check_nonempty_value);
+      ->check(check_nonempty_value)
+      ->excludes(with_configuration);
   add_history_options(*restore, *arguments);
   add_marker_option(*restore, *arguments);
   restore->footer(

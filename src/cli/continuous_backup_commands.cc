@@ -19,6 +19,7 @@ struct Arguments : RepositoryArguments {
   FollowOptions follow{.name = "default"};
   double base_interval_days = 7;
   double retention_days = 35;
+  double share_days = 90;
   // A record's key, or the start of a job's transaction ids.
   std::string subject;
   std::optional<Timestamp> after_version;
@@ -34,9 +35,11 @@ Result<int> run_follow(const Arguments& arguments, const ClientArguments& client
   FollowOptions options = arguments.follow;
   options.schedule.base_interval = convert_days(arguments.base_interval_days);
   options.schedule.retention = convert_days(arguments.retention_days);
+  options.max_shared_age = convert_days(arguments.share_days);
   // This settles the priority.
   if (const auto created = client.create_client(); !created) return tl::unexpected(created.error());
   options.call_options = client.get_call_options();
+  options.find_nodes = std::bind_front(find_task_nodes, std::cref(client), std::cref(*repository));
   return tl::unexpected(
       follow_cluster([&] { return client.create_client({}); }, *repository, options, make_backup_observer()));
 }
@@ -200,15 +203,22 @@ void add_continuous_backup_commands(CLI::App& app) {
   follow->add_option("PREFIX", arguments->follow.prefix, "Only keys with this prefix, such as north/");
   follow->add_option("--name", arguments->follow.name, "The backup's name in the cluster's status")
       ->capture_default_str();
-  follow->add_option("--partitions", arguments->follow.partition_count, "Scans that copy a base in parallel")
-      ->check(CLI::Range(1, 64))
-      ->capture_default_str();
+  follow
+      ->add_option("--partitions", arguments->follow.partition_count,
+                   "Scans that copy a base in parallel; if unset, at least 8, and one for each node that can "
+                   "write LOCATION")
+      ->check(CLI::Range(1, 64));
   follow
       ->add_option("--base-interval-days", arguments->base_interval_days,
                    "The time between copies of all records")
       ->check(CLI::Range(0.0, 36500.0))
       ->capture_default_str();
   follow->add_option("--retention-days", arguments->retention_days, "How long a moment stays restorable")
+      ->check(CLI::Range(0.0, 36500.0))
+      ->capture_default_str();
+  follow
+      ->add_option("--share-days", arguments->share_days,
+                   "How long later bases may refer to a base's large values; 0 makes each base independent")
       ->check(CLI::Range(0.0, 36500.0))
       ->capture_default_str();
   set_action(*follow,

@@ -35,6 +35,7 @@ struct FileArguments {
   std::string delimiter = ",";
   bool should_overwrite = false;
   bool ignores_versions = false;
+  bool is_bulk_load = false;
   std::string rejects_path;
 
   [[nodiscard]] RecordFormat get_format() const {
@@ -60,9 +61,10 @@ bool is_writable(const v1::GetRoutesResponse& routes, std::string_view key) {
 }
 
 // Checks every row, and has the cluster check each keyspace. Returns the row count. With --overwrite, it
-// appends the hash of each row's key to `key_hashes`.
+// appends the hash of each row's key to `key_hashes`. It adds the rows' keyspaces to `keyspaces`.
 Result<uint64_t> validate_file(const FileArguments& arguments, BlockingClient& client,
-                               std::deque<size_t>& key_hashes) {
+                               std::deque<size_t>& key_hashes,
+                               std::set<std::string, std::less<>>& keyspaces) {
   std::error_code error;
   if (!std::filesystem::is_regular_file(arguments.path, error)) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not a regular file; import reads its input twice",
@@ -77,7 +79,6 @@ Result<uint64_t> validate_file(const FileArguments& arguments, BlockingClient& c
   const auto routes = retry_while_busy([&] { return client.get_routes(options); }, report_wait);
   if (!routes) return tl::unexpected(routes.error());
   uint64_t row_count = 0;
-  std::set<std::string, std::less<>> keyspaces;
   const auto validate_row = [&](const RecordRow& row) -> Result<> {
     const auto& [line_number, record, expected_version] = row;
     progress.print_progress("checked {} rows", ++row_count);
@@ -97,6 +98,18 @@ Result<uint64_t> validate_file(const FileArguments& arguments, BlockingClient& c
   return read_record_file(arguments.path, arguments.get_format(), validate_row).map([&] {
     return row_count;
   });
+}
+
+// False also if the token may not scan the keyspace, or the cluster is busy.
+bool is_keyspace_empty(BlockingClient& client, CallOptions options, const std::string& keyspace) {
+  v1::ScanRequest request;
+  request.set_prefix(keyspace + '/');
+  request.set_limit(1);
+  request.set_single_page(true);
+  options.timeout = std::min(options.timeout, CallOptions().timeout);
+  const Result<v1::ScanResponse> page =
+      client.scan_page(request, options, [](const Error&) { return false; });
+  return page && page->records().empty() && page->next_start_key().empty();
 }
 
 using LastLineNumbers = std::unordered_map<std::string, uint64_t>;
@@ -146,7 +159,8 @@ Result<int> import_file(const FileArguments& arguments) {
     return make_error(ErrorCode::kAborted, "{} was modified while import was reading it", arguments.path);
   };
   std::deque<size_t> key_hashes;
-  const Result<uint64_t> row_count = validate_file(arguments, **client, key_hashes);
+  std::set<std::string, std::less<>> keyspaces;
+  const Result<uint64_t> row_count = validate_file(arguments, **client, key_hashes, keyspaces);
   const Result<LastLineNumbers> repeated_keys =
       row_count.and_then([&](uint64_t) { return find_repeated_keys(arguments, std::move(key_hashes)); });
   if (!repeated_keys)
@@ -171,6 +185,10 @@ Result<int> import_file(const FileArguments& arguments) {
   Importer importer(
       **client, arguments.client->get_call_options(), job_id, arguments.should_overwrite,
       [&](const std::string& message) { progress.print_progress("{}", message); }, reject_row);
+  for (const std::string& keyspace : keyspaces) {
+    if (arguments.is_bulk_load || is_keyspace_empty(**client, arguments.client->get_call_options(), keyspace))
+      importer.enable_bulk_load(keyspace);
+  }
   const ImportCounts& counts = importer.get_counts();
   const auto import_row = [&](RecordRow row) -> Result<> {
     progress.print_progress("imported {} of {} rows",
@@ -295,6 +313,9 @@ void add_import_export_commands(CLI::App& app) {
       ->add_flag("--ignore-versions", import_arguments->ignores_versions,
                  "Also replace records that were changed or deleted since their rows were exported")
       ->needs("--overwrite");
+  import_command->add_flag(
+      "--bulk-load", import_arguments->is_bulk_load,
+      "Write past the commit logs, as into an empty keyspace; for continuing such an import");
   import_command
       ->add_option("--rejects", import_arguments->rejects_path,
                    "A new file for the skipped rows; if unset, one beside FILE")

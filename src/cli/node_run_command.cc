@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "backup/task_runner.h"
 #include "cli/command.h"
 #include "cli/path_argument.h"
 #include "common/cpu_affinity.h"
@@ -29,6 +30,9 @@ struct NodeArguments {
   // which CPU nothing else uses; turn it on for nodes that share a machine
   // (journal/measurements/throughput.md).
   std::optional<int> event_loop_cpu;
+  // Backups and restores under these run on the nodes, and scale with them. Empty by default, because the
+  // node then reads and writes there for any backup token (journal/decisions/parallel-restore.md).
+  std::vector<std::string> backup_locations;
 };
 
 StorageOptions make_storage_options(const ProcessConfig& config, const NodeSpec& node, DiskMode mode) {
@@ -115,6 +119,9 @@ Result<int> run_node(const NodeArguments& arguments) {
   if (!host) return tl::unexpected(host.error());
   EventLoop& loop = (*host)->get_loop();
 
+  // Before the disks, which are then closed when it ends the process.
+  const auto backup_tasks = TaskRunner::create(loop, *config, arguments.backup_locations);
+  if (!backup_tasks) return tl::unexpected(backup_tasks.error());
   StorageOptions storage_options = make_storage_options(*config, *spec, *mode);
   storage_options.enable_fault_injection = arguments.enable_fault_injection;
   const DescriptorBudget& descriptors = (*host)->get_descriptor_budget();
@@ -125,6 +132,7 @@ Result<int> run_node(const NodeArguments& arguments) {
   if (!tls) return tl::unexpected(tls.error());
   NodeOptions node_options = make_node_options(config->topology, *spec);
   node_options.get_certificate_expiry = [tls = *tls] { return tls->get_expiry_seconds(); };
+  node_options.handle_backup_task = std::bind_front(&TaskRunner::handle_poll, backup_tasks->get());
   // Each append opens the file again, so a rotation needs no signal.
   const std::filesystem::path read_log_path =
       config->directory / (node_options.has_own_read_log ? config->topology.read_log_path : "reads.log");
@@ -168,6 +176,11 @@ void add_node_run_command(CLI::App& app) {
                     "For tests only: apply faults.json on SIGUSR1, and simulate power loss on SIGUSR2");
   command->add_option("--event-loop-cpu", arguments->event_loop_cpu,
                       "Run the event loop on this CPU; other threads keep the CPUs of the process");
+  command
+      ->add_option("--backup-location", arguments->backup_locations,
+                   "A directory or s3://BUCKET/PATH under which the node may write and read backups")
+      ->delimiter(',')
+      ->envname("TWINSTORE_BACKUP_LOCATIONS");
   set_action(*command, [arguments] { return run_node(*arguments); });
 }
 

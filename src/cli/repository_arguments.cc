@@ -57,6 +57,18 @@ CLI::Option* add_moment_option(CLI::App& command, const std::string& name, std::
       ->type_name("TIME|VERSION");
 }
 
+std::unique_ptr<TaskDispatcher> find_task_nodes(const ClientArguments& arguments,
+                                                const Repository& repository, BlockingClient& client) {
+  // The caller has created `client` from this file, and its next call reports a cluster that does not answer.
+  Result<ClientConfig> config = read_client_config(arguments.config_path);
+  if (!config) return nullptr;
+  if (!arguments.actor.empty()) config->actor = arguments.actor;
+  if (!arguments.home_site.empty())
+    std::erase_if(config->sites, [&](const auto& site) { return site.first != arguments.home_site; });
+  return TaskDispatcher::create(*config, client, arguments.get_call_options(), repository,
+                                make_backup_observer().report_notice);
+}
+
 BackupObserver make_backup_observer() {
   return {.report_notice = [](const std::string& text) { fmt::print(stderr, "{}\n", text); },
           .report_progress = [printer = ProgressPrinter()](

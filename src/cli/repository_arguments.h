@@ -6,6 +6,8 @@
 
 #include "backup/backup.h"
 #include "backup/repository.h"
+#include "backup/task_dispatcher.h"
+#include "cli/client_command.h"
 
 namespace twinstore {
 
@@ -29,6 +31,11 @@ void add_marker_option(CLI::App& command, RepositoryArguments& arguments);
 // Adds an option that takes a time or a version.
 CLI::Option* add_moment_option(CLI::App& command, const std::string& name, std::optional<Timestamp>& version,
                                const std::string& description);
+
+// The nodes that may use `repository`, in the sites of the client's file or of --home-site. Null if there is
+// none.
+std::unique_ptr<TaskDispatcher> find_task_nodes(const ClientArguments& arguments,
+                                                const Repository& repository, BlockingClient& client);
 
 // Prints to stderr.
 BackupObserver make_backup_observer();

@@ -86,6 +86,13 @@ class BlockingClient {
       client.call_admin<Response>(method, request, options, std::move(done));
     });
   }
+  template <typename Response>
+  Result<Response> call_backup_service(std::string_view method, const google::protobuf::Message& request,
+                                       CallOptions options = {}) {
+    return wait_for_call<Response>([&](Client& client, Completion<Response> done) {
+      client.call_backup_service<Response>(method, request, options, std::move(done));
+    });
+  }
 
   std::string generate_transaction_id();
 

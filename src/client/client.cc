@@ -111,6 +111,13 @@ void Client::put_outcomes(const v1::PutOutcomesRequest& request, CallOptions opt
                           options, decode_response(std::move(done)));
 }
 
+void Client::send_backup_call(std::string_view method, const google::protobuf::Message& request,
+                              CallOptions options, Completion<std::string> done) {
+  dispatcher_->start_call({.target = fmt::format("/twinstore.wire.BackupService/{}", method),
+                           .body = request.SerializeAsString()},
+                          options, std::move(done));
+}
+
 void Client::send_admin_call(std::string_view method, const google::protobuf::Message& request,
                              CallOptions options, Completion<std::string> done) {
   const bool is_read_only = is_read_only_admin_method(method);

@@ -104,6 +104,13 @@ class Client {
     send_admin_call(method, request, options, decode_response(std::move(done)));
   }
 
+  // Calls an idempotent method of the internal BackupService, such as "PollBaseTask".
+  template <typename Response>
+  void call_backup_service(std::string_view method, const google::protobuf::Message& request,
+                           CallOptions options, Completion<Response> done) {
+    send_backup_call(method, request, options, decode_response(std::move(done)));
+  }
+
   // 128 random bits as hexadecimal text.
   std::string generate_transaction_id();
 
@@ -125,6 +132,9 @@ class Client {
 
   void send_admin_call(std::string_view method, const google::protobuf::Message& request, CallOptions options,
                        Completion<std::string> done);
+
+  void send_backup_call(std::string_view method, const google::protobuf::Message& request,
+                        CallOptions options, Completion<std::string> done);
 
   Runtime& runtime_;
   std::unique_ptr<CallDispatcher> dispatcher_;

@@ -1,6 +1,7 @@
 #include "controller/restore_changes.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/text.h"
 #include "controller/admin_checks.h"
@@ -37,14 +38,25 @@ std::string_view describe_mode(const v1::Restore& restore) {
 
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
                                 const v1::BeginRestoreRequest& request) {
-  v1::Restore restore = request.restore();
-  restore.clear_end_version();
-  restore.clear_cluster_id();
-  restore.clear_is_summary();
-  if (auto valid = validate_name("restore.id", restore.id()); !valid) return tl::unexpected(valid.error());
-  if (!restore.updates_outcomes())
-    return make_error(ErrorCode::kInvalidArgument,
-                      "restore.updatesOutcomes is required; upgrade the `twinstore` command");
+  std::vector<v1::Restore> restores{request.restore()};
+  restores.insert(restores.end(), request.further_restores().begin(), request.further_restores().end());
+  std::set<std::string> ids;
+  for (v1::Restore& restore : restores) {
+    restore.clear_end_version();
+    restore.clear_cluster_id();
+    restore.clear_is_summary();
+    if (auto valid = validate_name("restore.id", restore.id()); !valid) return tl::unexpected(valid.error());
+    if (!ids.insert(restore.id()).second)
+      return make_error(ErrorCode::kInvalidArgument, "furtherRestores repeats the id {}", restore.id());
+    if (!restore.updates_outcomes())
+      return make_error(ErrorCode::kInvalidArgument,
+                        "restore.updatesOutcomes is required; upgrade the `twinstore` command");
+  }
+  if (request.further_restores_size() > map.get_settings().keyspaces_size()) {
+    return make_error(ErrorCode::kInvalidArgument, "furtherRestores has {} elements, for {} keyspaces",
+                      request.further_restores_size(), map.get_settings().keyspaces_size());
+  }
+  const v1::Restore& restore = restores.front();
   wire::ClusterSettings settings = map.get_settings();
   if (v1::Restore* begun = find_own_restore(settings, restore.id())) {
     begun->set_records_version(std::max(begun->records_version(), restore.records_version()));
@@ -54,16 +66,21 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   }
   if (restore.records_version() != 0) return make_dropped_restore_error();
   note_old_outcomes(restore, settings);
+  std::vector<std::string> key_texts;
+  for (const v1::Restore& added : restores) {
+    if (Result<> recorded = record_restore(settings, added); !recorded)
+      return tl::unexpected(recorded.error());
+    key_texts.push_back(describe_keys(added));
+  }
   AdminChange change{.event_code = "RESTORE_STARTED",
-                     .description = fmt::format("Restore {} to version {} of {}, {}", describe_keys(restore),
-                                                restore.source_version(),
+                     .description = fmt::format("Restore {} to version {} of {}, {}",
+                                                fmt::join(key_texts, " and "), restore.source_version(),
                                                 restore.source_cluster_id().empty()
                                                     ? "another keyspace"
                                                     : "cluster " + quote_text(restore.source_cluster_id()),
                                                 describe_mode(restore))};
-  return record_restore(*change.update.mutable_settings() = std::move(settings), restore).map([&] {
-    return change;
-  });
+  *change.update.mutable_settings() = std::move(settings);
+  return change;
 }
 
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/token_description.h"
 #include "common/connect_protocol.h"
 #include "common/keys.h"
 #include "common/roles.h"
@@ -57,13 +58,6 @@ std::string describe_creation(const v1::Token& token) {
   return text;
 }
 
-template <typename Source, typename Target>
-void copy_limits(const Source& source, Target& target) {
-  *target.mutable_prefixes() = source.prefixes();
-  *target.mutable_read_prefixes() = source.read_prefixes();
-  target.set_expiry_seconds(source.expiry_seconds());
-}
-
 }  // namespace
 
 bool is_permanent_admin(const wire::TokenInfo& token) {
@@ -103,7 +97,9 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   row.set_hash(request.hash());
   row.set_role(role->role);
   row.set_office(token.office());
-  copy_limits(token, row);
+  *row.mutable_prefixes() = token.prefixes();
+  *row.mutable_read_prefixes() = token.read_prefixes();
+  row.set_expiry_seconds(token.expiry_seconds());
   row.set_highest_priority(static_cast<uint32_t>(*priority));
   return change;
 }
@@ -125,16 +121,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
 
 v1::ListTokensResponse list_tokens(const ClusterMap& map) {
   v1::ListTokensResponse response;
-  for (const wire::TokenInfo& row : map.get_settings().tokens()) {
-    v1::Token& token = *response.add_tokens();
-    token.set_name(row.name());
-    if (const auto* role = std::ranges::find(kRoles, row.role(), &RoleName::role); role != kRoles.end())
-      token.set_role(std::string(role->name));
-    token.set_office(row.office());
-    copy_limits(row, token);
-    token.set_highest_priority(
-        std::string(get_priority_name(static_cast<WorkClass>(row.highest_priority()))));
-  }
+  for (const wire::TokenInfo& row : map.get_settings().tokens()) *response.add_tokens() = describe_token(row);
   return response;
 }
 

@@ -1,5 +1,7 @@
 #include "import/importer.h"
 
+#include <ranges>
+
 #include "client/busy_retry.h"
 #include "common/keys.h"
 
@@ -12,7 +14,7 @@ constexpr size_t kMaxBatchBytes = size_t{512} << 10;
 // A keyspace with fewer volumes gets several partitions for each.
 constexpr size_t kMinPartitionCount = 32;
 // The rows that wait for their batch to fill. With many volumes, this limit makes batches smaller.
-constexpr size_t kMaxKeyspaceBufferBytes = size_t{64} << 20;
+constexpr size_t kMaxBufferBytes = size_t{64} << 20;
 // Consecutive rows of one tag fill several batches of one partition. Those queue, so that the other
 // partitions stay busy.
 constexpr size_t kMaxBatchCount = 64;
@@ -63,9 +65,14 @@ Result<std::span<Importer::Partition>> Importer::get_partitions(std::string_view
         std::ranges::find(routes.keyspaces(), keyspace, &v1::GetRoutesResponse::Keyspace::name);
     // If the keyspace does not exist, the first commit fails.
     const size_t volume_count = route == routes.keyspaces().end() ? 1 : std::max(route->owners_size(), 1);
+    const bool is_bulk_load = bulk_keyspaces_.contains(keyspace);
     // Keys whose hashes are equal modulo a multiple of volume_count share a volume.
-    const size_t partition_count = (kMinPartitionCount + volume_count - 1) / volume_count * volume_count;
-    return std::span(keyspace_partitions_.emplace(keyspace, partition_count).first->second);
+    const size_t partition_count =
+        is_bulk_load ? volume_count : (kMinPartitionCount + volume_count - 1) / volume_count * volume_count;
+    return std::span(
+        keyspace_partitions_
+            .try_emplace(std::string(keyspace), partition_count, Partition{.is_bulk_load = is_bulk_load})
+            .first->second);
   });
 }
 
@@ -74,16 +81,19 @@ Result<> Importer::add_row(uint64_t line_number, v1::Record record,
   const Result<std::span<Partition>> partitions = get_partitions(get_keyspace_name(record.key()));
   if (!partitions) return tl::unexpected(partitions.error());
   Partition& partition = (*partitions)[get_volume_index(record.key(), partitions->size())];
-  const size_t max_bytes = std::min(kMaxBatchBytes, kMaxKeyspaceBufferBytes / partitions->size());
   const size_t size = record.ByteSizeLong();
-  if (partition.byte_count + size > max_bytes || partition.keys.contains(record.key())) {
+  if (partition.byte_count + size > kMaxBatchBytes || partition.keys.contains(record.key())) {
     if (auto started = start_batch(partition); !started) return started;
   }
   partition.byte_count += size;
+  buffered_bytes_ += size;
   partition.keys.insert(record.key());
   partition.rows.push_back({line_number, std::move(record), expected_version});
-  const bool is_full = partition.rows.size() == kMaxBatchRows || partition.byte_count >= max_bytes;
-  return is_full ? start_batch(partition) : Result<>();
+  if (partition.rows.size() == kMaxBatchRows || partition.byte_count >= kMaxBatchBytes)
+    return start_batch(partition);
+  if (buffered_bytes_ < kMaxBufferBytes) return {};
+  auto all_partitions = keyspace_partitions_ | std::views::values | std::views::join;
+  return start_batch(*std::ranges::max_element(all_partitions, {}, &Partition::byte_count));
 }
 
 Result<> Importer::finish_import() {
@@ -119,25 +129,26 @@ Result<> Importer::start_batch(Partition& partition) {
          (batches_.size() >= kMaxBatchCount || batches_.front().wait_for(0s) == std::future_status::ready)) {
     if (auto finished = wait_for_oldest_batch(); !finished) return finished;
   }
-  partition.last_batch = std::async(std::launch::async, [this, previous = partition.last_batch,
-                                                         rows = std::exchange(partition.rows, {})]() mutable {
-    // A future keeps its function, so captures that stayed here would retain every earlier batch.
-    const Batch awaited = std::move(previous);
-    const std::vector<Row> batch_rows = std::move(rows);
-    if (awaited.valid()) awaited.wait();
-    return run_batch(batch_rows);
-  });
+  partition.last_batch = std::async(
+      std::launch::async, [this, previous = partition.last_batch, is_bulk_load = partition.is_bulk_load,
+                           rows = std::exchange(partition.rows, {})]() mutable {
+        // A future keeps its function, so captures that stayed here would retain every earlier batch.
+        const Batch awaited = std::move(previous);
+        const std::vector<Row> batch_rows = std::move(rows);
+        if (awaited.valid()) awaited.wait();
+        return run_batch(batch_rows, is_bulk_load);
+      });
   batches_.push_back(partition.last_batch);
   partition.keys.clear();
-  partition.byte_count = 0;
+  buffered_bytes_ -= std::exchange(partition.byte_count, 0);
   return {};
 }
 
-Result<Importer::BatchResult> Importer::run_batch(std::span<const Row> rows) {
+Result<Importer::BatchResult> Importer::run_batch(std::span<const Row> rows, bool is_bulk_load) {
   std::unique_lock lock(mutex_);
   if (!first_error_) {
     lock.unlock();
-    Result<BatchResult> result = write_batch(rows);
+    Result<BatchResult> result = write_batch(rows, is_bulk_load);
     if (result) return result;
     lock.lock();
     if (!first_error_) first_error_ = result.error();
@@ -145,22 +156,23 @@ Result<Importer::BatchResult> Importer::run_batch(std::span<const Row> rows) {
   return tl::unexpected(*first_error_);
 }
 
-Result<Importer::BatchResult> Importer::write_batch(std::span<const Row> rows) {
+Result<Importer::BatchResult> Importer::write_batch(std::span<const Row> rows, bool is_bulk_load) {
   const auto should_retry = [this](const Error& refusal) {
     const std::scoped_lock lock(mutex_);
     busy_message_ = refusal.message;
     return !first_error_;
   };
-  Result<BatchResult> result = retry_while_busy([&] { return commit_rows(rows); }, should_retry);
+  Result<BatchResult> result =
+      retry_while_busy([&] { return commit_rows(rows, is_bulk_load); }, should_retry);
   if (result) return result;
   if (result.error().code != ErrorCode::kInvalidArgument || rows.size() == 1) {
     return make_error(result.error().code, "the batch from line {}: {}", rows.front().line_number,
                       result.error().message);
   }
   // The stored values may exceed the size of one Get; otherwise this finds the refused row.
-  result = write_batch(rows.first(rows.size() / 2));
+  result = write_batch(rows.first(rows.size() / 2), is_bulk_load);
   if (!result) return result;
-  return write_batch(rows.subspan(rows.size() / 2)).map([&](BatchResult second_half) {
+  return write_batch(rows.subspan(rows.size() / 2), is_bulk_load).map([&](BatchResult second_half) {
     result->counts.add_counts(second_half.counts);
     std::ranges::move(second_half.conflicts, std::back_inserter(result->conflicts));
     return std::move(*result);
@@ -205,7 +217,7 @@ Importer::BatchResult Importer::plan_commit(std::span<const Row> rows, const v1:
   return result;
 }
 
-Result<Importer::BatchResult> Importer::commit_rows(std::span<const Row> rows) {
+Result<Importer::BatchResult> Importer::commit_rows(std::span<const Row> rows, bool is_bulk_load) {
   BatchResult result;
   std::vector<uint64_t> first_versions;
   const auto plan_from_read = [&](const v1::GetResponse& stored, v1::CommitRequest& request) {
@@ -231,6 +243,7 @@ Result<Importer::BatchResult> Importer::commit_rows(std::span<const Row> rows) {
   first_request.set_transaction_id(job_id_ + client_.generate_transaction_id());
   // The batch's own volume then holds its outcome.
   first_request.set_outcome_key(rows.front().record.key());
+  first_request.set_is_bulk_load(is_bulk_load);
   const auto commit_batch = [&]() -> Result<v1::CommitResponse> {
     Result<v1::CommitResponse> response = client_.commit(first_request, options_);
     if (!response || response->outcome() == v1::OUTCOME_COMMITTED) return response;

@@ -6,6 +6,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <unordered_set>
@@ -47,6 +48,9 @@ class Importer {
   Importer(BlockingClient& client, CallOptions options, std::string job_id, bool should_overwrite,
            WaitObserver report_wait, ConflictHandler handle_conflict = nullptr);
 
+  // Sends the rows of `keyspace` as a bulk load, one batch per volume at a time, so that sorted rows arrive
+  // in order. Call it before the keyspace's first row.
+  void enable_bulk_load(std::string keyspace) { bulk_keyspaces_.insert(std::move(keyspace)); }
   // A record without a value deletes its key. Blocks while too many batches are unfinished.
   Result<> add_row(uint64_t line_number, v1::Record record,
                    std::optional<uint64_t> expected_version = std::nullopt);
@@ -70,6 +74,7 @@ class Importer {
     std::vector<Row> rows;
     std::unordered_set<std::string> keys;
     size_t byte_count = 0;
+    bool is_bulk_load = false;
     // The next batch waits for this one.
     Batch last_batch;
   };
@@ -79,9 +84,9 @@ class Importer {
   Result<> wait_for_oldest_batch();
   Result<> start_batch(Partition& partition);
   // Returns the first error of any batch, and then writes nothing.
-  [[nodiscard]] Result<BatchResult> run_batch(std::span<const Row> rows);
-  [[nodiscard]] Result<BatchResult> write_batch(std::span<const Row> rows);
-  [[nodiscard]] Result<BatchResult> commit_rows(std::span<const Row> rows);
+  [[nodiscard]] Result<BatchResult> run_batch(std::span<const Row> rows, bool is_bulk_load);
+  [[nodiscard]] Result<BatchResult> write_batch(std::span<const Row> rows, bool is_bulk_load);
+  [[nodiscard]] Result<BatchResult> commit_rows(std::span<const Row> rows, bool is_bulk_load);
   [[nodiscard]] Result<v1::GetResponse> read_rows(std::span<const Row> rows);
   // Sets the conditions and mutations of `request` for the rows that must be written. A row is skipped unless
   // its record still has its entry of `first_versions`, which may be empty.
@@ -95,6 +100,9 @@ class Importer {
   WaitObserver report_wait_;
   ConflictHandler handle_conflict_;
   ImportCounts counts_;
+  std::set<std::string, std::less<>> bulk_keyspaces_;
+  // Of the rows that wait for their batch to fill.
+  size_t buffered_bytes_ = 0;
   // Guards `first_error_` and `busy_message_`.
   std::mutex mutex_;
   std::optional<Error> first_error_;

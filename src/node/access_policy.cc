@@ -49,6 +49,8 @@ constexpr auto kAccessRules = std::to_array<AccessRule>({
     {"AuditTransfer", kReaders | kBackup, Prefixes::kAllowed},
     {"ListRestores", kReaders | kBackup},
     {"ReportBackup", kAdmins | kBackup},
+    {"GetConfiguration", kAdmins | kBackup},
+    {"PollBaseTask", kAdmins | kBackup},
     {"ListTokens", kReaders},
 });
 

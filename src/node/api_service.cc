@@ -170,6 +170,10 @@ ApiService::ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder&
       v1::GetStatisticsRequest::descriptor()->file()->FindServiceByName("MonitorService");
   add_route(monitoring->FindMethodByName("GetStatistics"), &ApiService::handle_get_statistics, false);
   add_route(monitoring->FindMethodByName("SearchReadLog"), &ApiService::handle_search_read_log, false);
+  const protobuf::ServiceDescriptor& backup = get_backup_service();
+  add_route(backup.FindMethodByName("GetConfiguration"), &ApiService::handle_get_configuration, false);
+  for (const char* name : {"PollBaseTask", "PollRestoreTask"})
+    add_route(backup.FindMethodByName(name), &ApiService::handle_task_poll, false);
   const auto* admin = v1::GetStatusRequest::descriptor()->file()->FindServiceByName("AdminService");
   for (int index = 0; index < admin->method_count(); ++index) {
     add_route(admin->method(index), &ApiService::handle_admin_call, false);
@@ -539,6 +543,20 @@ Result<> ApiService::handle_list_restores(RpcCall& call, RpcCall::Message& /*mes
         call->send_message(std::make_shared<v1::ListRestoresResponse>(list_restores(backend_.get_map())));
       }));
   return {};
+}
+
+Result<> ApiService::handle_get_configuration(RpcCall& call, RpcCall::Message& /*message*/) {
+  // An outdated map may have a revoked token.
+  if (!backend_.is_map_recent()) return make_unconfirmed_map_error();
+  call.send_message(
+      std::make_shared<wire::ClusterSettings>(extract_configuration(backend_.get_map().get_settings())));
+  return {};
+}
+
+Result<> ApiService::handle_task_poll(RpcCall& call, RpcCall::Message& message) {
+  return poll_backup_task(handle_task_, call.method, message).map([&](auto reply) {
+    call.send_message(std::move(reply));
+  });
 }
 
 Result<> ApiService::handle_get_statistics(RpcCall& call, RpcCall::Message& /*message*/) {

@@ -13,6 +13,7 @@
 #include "common/runtime.h"
 #include "node/admin_forwarder.h"
 #include "node/authenticator.h"
+#include "node/backup_service.h"
 #include "node/read_log.h"
 #include "node/record_backend.h"
 #include "node/request_monitor.h"
@@ -33,6 +34,7 @@ class ApiService : public HttpHandler {
   tl::expected<BodyHandler, HttpResponse> accept_request(const HttpRequest& head) override;
   [[nodiscard]] HandlerLoad get_load() const override;
   void set_read_log_enabled(bool is_enabled) { read_log_.set_enabled(is_enabled); }
+  void set_task_handler(BackupTaskHandler handler) { handle_task_ = std::move(handler); }
 
  private:
   using CallPointer = std::shared_ptr<RpcCall>;
@@ -75,6 +77,8 @@ class ApiService : public HttpHandler {
   Result<> handle_put_outcomes(RpcCall& call, RpcCall::Message& message);
   Result<> handle_get_routes(RpcCall& call, RpcCall::Message& message);
   Result<> handle_list_restores(RpcCall& call, RpcCall::Message& message);
+  Result<> handle_get_configuration(RpcCall& call, RpcCall::Message& message);
+  Result<> handle_task_poll(RpcCall& call, RpcCall::Message& message);
   Result<> handle_get_statistics(RpcCall& call, RpcCall::Message& message);
   Result<> handle_search_read_log(RpcCall& call, RpcCall::Message& message);
   Result<> handle_admin_call(RpcCall& call, RpcCall::Message& message);
@@ -89,6 +93,7 @@ class ApiService : public HttpHandler {
   RequestMonitor& monitor_;
   Authenticator authenticator_;
   ReadLog read_log_;
+  BackupTaskHandler handle_task_;
   // By request path.
   absl::flat_hash_map<std::string, Route> routes_;
   // The owners at the map revision that it names.

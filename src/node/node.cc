@@ -65,6 +65,7 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServ
                        [this](auto done) { statistics_.collect_reports(std::move(done)); }),
       api_service_(runtime, *this, admin_forwarder_, admission_, context_.memory, statistics_, requests_,
                    options_.append_read_log, options_.search_read_log) {
+  api_service_.set_task_handler(options_.handle_backup_task);
   repeat(kTickInterval, &Node::tick, lifetime_);
   repeat(kLoadSampleInterval, &Node::adjust_to_load, lifetime_);
   apply_settings();

@@ -44,6 +44,8 @@ struct NodeOptions {
   // Whether to use it although the cluster does not require a read log.
   bool has_own_read_log = false;
   FeatureSupport features;
+  // Null if the node runs no tasks of backups and restores.
+  BackupTaskHandler handle_backup_task;
 };
 
 // A storage node: holds replicas, serves clients and coordinates transactions. It does no I/O of its

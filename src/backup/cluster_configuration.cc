@@ -1,0 +1,112 @@
+#include "backup/cluster_configuration.h"
+
+#include "cluster/token_description.h"
+#include "common/keys.h"
+#include "common/map_settings.h"
+#include "twinstore/wire/backup_task.pb.h"
+
+namespace twinstore {
+namespace {
+
+bool has_site(const wire::ClusterSettings& configuration, const std::string& name) {
+  return std::ranges::count(configuration.site_names(), name) > 0;
+}
+
+bool can_read_any(const wire::TokenInfo& token, const std::set<std::string>& keyspaces) {
+  const auto is_listed = [&](const std::string& prefix) {
+    return keyspaces.contains(std::string(get_keyspace_name(prefix)));
+  };
+  if (token.prefixes().empty() && token.read_prefixes().empty()) return !keyspaces.empty();
+  return std::ranges::any_of(token.prefixes(), is_listed) ||
+         std::ranges::any_of(token.read_prefixes(), is_listed);
+}
+
+}  // namespace
+
+Result<wire::ClusterSettings> read_configuration(BlockingClient& client, CallOptions options,
+                                                 const Repository& repository) {
+  auto configuration = client.call_backup_service<wire::ClusterSettings>(
+      "GetConfiguration", wire::GetConfigurationRequest(), options);
+  if (configuration && repository.get_cipher().is_keyless()) configuration->clear_tokens();
+  return configuration;
+}
+
+Result<> ConfigurationRestorer::apply_change(std::string_view method,
+                                             const google::protobuf::Message& request) {
+  const auto change = client_.call_admin<v1::ChangeResponse>(method, request, options_);
+  if (change) {
+    report_notice_(change->description());
+  } else if (change.error().code != ErrorCode::kAlreadyExists) {
+    return tl::unexpected(change.error());
+  }
+  return {};
+}
+
+Result<> ConfigurationRestorer::restore_keyspaces_and_settings() {
+  const Result<wire::ClusterSettings> current = read_configuration(client_, options_, repository_);
+  if (!current) return tl::unexpected(current.error());
+  if (repository_.get_cipher().is_keyless())
+    report_notice_("no token is restored, because the backup was made without --key-file");
+  for (const wire::KeyspaceInfo& keyspace : saved_.keyspaces()) {
+    v1::AddKeyspaceRequest request;
+    request.set_name(keyspace.name());
+    request.set_volume_count(keyspace.volume_count());
+    if (keyspace.has_home_site() && std::cmp_less(keyspace.home_site(), saved_.site_names_size())) {
+      const std::string& site = saved_.site_names(static_cast<int>(keyspace.home_site()));
+      if (has_site(*current, site)) request.set_home_site(site);
+    }
+    if (Result<> added = apply_change("AddKeyspace", request); !added) return added;
+    if (keyspace.repair_priority() == 0) continue;
+    v1::SetRepairPriorityRequest priority;
+    priority.set_keyspace(keyspace.name());
+    priority.set_priority(
+        static_cast<v1::RepairPriority>(v1::REPAIR_PRIORITY_NORMAL + keyspace.repair_priority()));
+    if (Result<> changed = apply_change("SetRepairPriority", priority); !changed) return changed;
+  }
+  return restore_settings(*current);
+}
+
+Result<> ConfigurationRestorer::restore_settings(const wire::ClusterSettings& current) {
+  if (saved_.values().empty() || std::cmp_greater_equal(saved_.preferred_site(), saved_.site_names_size()))
+    return {};
+  const SettingList current_settings = list_map_settings(current);
+  v1::SetSettingsRequest request;
+  for (const v1::Setting& setting : list_map_settings(saved_)) {
+    const auto found = std::ranges::find(current_settings, setting.name(), &v1::Setting::name);
+    if (found == current_settings.end() || found->value() == setting.value()) continue;
+    if (setting.name() == kCopiesPerSiteName ||
+        (setting.name() == kPreferredSiteName && !has_site(current, setting.value()))) {
+      report_notice_(
+          fmt::format("{} stays {}; the backup has {}", setting.name(), found->value(), setting.value()));
+    } else {
+      *request.add_settings() = setting;
+    }
+  }
+  const Result<> changed = request.settings().empty() ? Result<>() : apply_change("SetSettings", request);
+  if (changed || changed.error().code != ErrorCode::kFailedPrecondition) return changed;
+  // A timing that this cluster's network does not allow must not stop the restore of the records.
+  report_notice_("the settings are not restored: " + changed.error().message);
+  return {};
+}
+
+Result<> ConfigurationRestorer::restore_tokens(const std::set<std::string>& unfinished_keyspaces) {
+  if (repository_.get_cipher().is_keyless()) return {};
+  const Result<wire::ClusterSettings> current = read_configuration(client_, options_, repository_);
+  if (!current) return tl::unexpected(current.error());
+  for (const wire::TokenInfo& saved : saved_.tokens()) {
+    if (can_read_any(saved, unfinished_keyspaces) || !handled_tokens_.insert(saved.name()).second) continue;
+    const auto found = std::ranges::find(current->tokens(), saved.name(), &wire::TokenInfo::name);
+    if (found != current->tokens().end()) {
+      if (found->hash() != saved.hash())
+        report_notice_(fmt::format("token {} keeps the secret that it has in this cluster", saved.name()));
+      continue;
+    }
+    v1::CreateTokenRequest request;
+    *request.mutable_token() = describe_token(saved);
+    request.set_hash(saved.hash());
+    if (Result<> created = apply_change("CreateToken", request); !created) return created;
+  }
+  return {};
+}
+
+}  // namespace twinstore

@@ -1,0 +1,66 @@
+#include "backup/partition_reader.h"
+
+namespace twinstore {
+namespace {
+
+bool ends_before(const wire::BaseChunk& chunk, const std::string& key) {
+  return chunk.records().empty() || chunk.records().rbegin()->key() < key;
+}
+
+}  // namespace
+
+PartitionReader::PartitionReader(const Repository& repository, const RepositoryBase& base, int partition)
+    : repository_(repository), base_(base), partition_(partition), next_chunk_(start_read(0)) {
+  if (const RepositoryBase::Partition& entry = base.partitions(partition); entry.has_shared_partition())
+    shared_values_ = std::make_unique<PartitionReader>(repository, base, entry.shared_partition());
+}
+
+std::future<Result<wire::BaseChunk>> PartitionReader::start_read(uint64_t index) const {
+  if (index >= base_.partitions(partition_).chunk_count()) return {};
+  return std::async(std::launch::async,
+                    [=, this] { return repository_.read_chunk(base_, partition_, index); });
+}
+
+Result<bool> PartitionReader::advance_to(const std::string& key) {
+  while (ends_before(chunk_, key)) {
+    if (!next_chunk_.valid()) return false;
+    Result<wire::BaseChunk> chunk = next_chunk_.get();
+    if (!chunk) return tl::unexpected(chunk.error());
+    chunk_ = std::move(*chunk);
+    record_index_ = 0;
+    is_record_read_ = false;
+    Result<uint64_t> next_index = next_chunk_index_ + 1;
+    if (ends_before(chunk_, key)) {
+      next_index =
+          find_first_index(*next_index, base_.partitions(partition_).chunk_count(), [&](uint64_t index) {
+            return repository_.read_chunk(base_, partition_, index).map([&](const wire::BaseChunk& probed) {
+              return probed.is_last() || !ends_before(probed, key);
+            });
+          });
+      if (!next_index) return tl::unexpected(next_index.error());
+    }
+    next_chunk_index_ = *next_index;
+    next_chunk_ = start_read(*next_index);
+  }
+  for (; get_key() < key; ++record_index_) is_record_read_ = false;
+  return true;
+}
+
+Result<v1::Record*> PartitionReader::read_record() {
+  v1::Record& record = *chunk_.mutable_records(record_index_);
+  if (std::exchange(is_record_read_, true) || record.has_value() || !shared_values_) return &record;
+  return shared_values_->seek_record(record.key()).and_then([&](v1::Record* shared) -> Result<v1::Record*> {
+    if (shared == nullptr || shared->key() != record.key()) {
+      return make_error(ErrorCode::kDataLoss, "{}/{}* omits a value that its shared partition lacks",
+                        repository_.get_location(), get_chunk_prefix(base_, partition_));
+    }
+    record.set_allocated_value(shared->release_value());
+    return &record;
+  });
+}
+
+Result<v1::Record*> PartitionReader::seek_record(const std::string& key) {
+  return advance_to(key).and_then([this](bool has_record) { return has_record ? read_record() : nullptr; });
+}
+
+}  // namespace twinstore

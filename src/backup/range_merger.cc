@@ -1,0 +1,183 @@
+#include "backup/range_merger.h"
+
+#include <atomic>
+#include <future>
+#include <semaphore>
+
+#include "backup/restore_part.h"
+#include "backup/stored_record_reader.h"
+#include "backup/task_dispatcher.h"
+#include "common/keys.h"
+
+namespace twinstore {
+namespace {
+
+// Each takes about 200 MB of memory.
+constexpr size_t kMaxLocalTaskCount = 8;
+constexpr size_t kTaskCountPerNode = 2;
+
+// The owner of the part's first volume, whose site then receives the records without the link.
+const v1::GetRoutesResponse::Node& find_part_owner(const v1::GetRoutesResponse& routes,
+                                                   const wire::RestoreTask& task) {
+  const auto keyspace = std::ranges::find(routes.keyspaces(), get_keyspace_name(task.restore().prefix()),
+                                          &v1::GetRoutesResponse::Keyspace::name);
+  const int owner = keyspace == routes.keyspaces().end() || keyspace->owners().empty()
+                        ? -1
+                        : keyspace->owners(static_cast<int>(task.part().index()) % keyspace->owners_size());
+  return owner < 0 ? v1::GetRoutesResponse::Node::default_instance() : routes.nodes(owner);
+}
+
+}  // namespace
+
+Result<> RangeMerger::check_keyspace(std::string_view name) const {
+  if (restore_options_.allows_missing_keyspaces || volume_counts_.contains(std::string(name))) return {};
+  const auto count = source_.volume_counts.find(name);
+  const bool has_configuration = source_.repository != nullptr &&
+                                 source_.repository->get_catalog().has_configuration() &&
+                                 !source_.description.source_cluster_id().empty();
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the cluster has no keyspace {0}; create it with `twinstore keyspace add {0} --volumes {1}`{2}", name,
+      count == source_.volume_counts.end() || count->second == 0 ? "N" : std::to_string(count->second),
+      has_configuration ? ", or add --with-configuration" : "");
+}
+
+RestoreTaskContext RangeMerger::make_context(uint64_t& reported_count) {
+  return {.client = client_,
+          .options = options_,
+          .report_progress =
+              [this, &reported_count](uint64_t count) {
+                const std::scoped_lock lock(mutex_);
+                record_count_ += count - std::exchange(reported_count, count);
+                if (record_count_ != 0)
+                  observer_.report_progress(fmt::format("{} {} records", verb_, record_count_));
+              },
+          .report_wait =
+              [this](const std::string& message) {
+                const std::scoped_lock lock(mutex_);
+                observer_.report_progress(message);
+              }};
+}
+
+Result<RestoreCounts> RangeMerger::merge_range(const v1::Restore& restore,
+                                               const std::set<std::string>& skipped_keyspaces,
+                                               const RestoreCounts& comparison,
+                                               const DifferenceObserver& observe_difference) {
+  wire::RestoreTask task;
+  (*task.mutable_restore() = restore).clear_source_restores();
+  if (const std::string_view name = get_keyspace_name(restore.prefix()); !name.empty()) {
+    if (Result<> checked = check_keyspace(name); !checked) return tl::unexpected(checked.error());
+  }
+  if (source_.repository == nullptr) return merge_undivided(task, observe_difference);
+
+  // A missing keyspace may fail the pass, so those come first.
+  std::vector<std::string> keyspaces;
+  for (const auto& [name, count] : source_.volume_counts) {
+    if (!volume_counts_.contains(name)) keyspaces.push_back(name);
+  }
+  for (const auto& [name, count] : volume_counts_) keyspaces.push_back(name);
+  const v1::Restore whole = task.restore();
+  RestoreCounts counts;
+  for (const std::string& keyspace : keyspaces) {
+    if (!KeyRange::from_bounds(whole).overlaps_keyspace(keyspace) || skipped_keyspaces.contains(keyspace))
+      continue;
+    const auto volume_count = volume_counts_.find(keyspace);
+    *task.mutable_restore() = narrow_to_keyspace(whole, keyspace);
+    task.set_is_target_empty(volume_count == volume_counts_.end());
+    task.set_target_volume_count(task.is_target_empty() ? 0 : volume_count->second);
+    const bool is_divided = source_.parts.contains(keyspace) && !observe_difference &&
+                            !find_key_tag(task.restore().prefix()) && check_keyspace(keyspace) &&
+                            std::ranges::count(comparison.undivided_keyspaces(), keyspace) == 0;
+    const Result<RestoreCounts> merged =
+        is_divided ? merge_keyspace(task, keyspace) : merge_undivided(task, observe_difference);
+    if (!merged) return merged;
+    add_restore_counts(counts, *merged);
+  }
+  return counts;
+}
+
+Result<RestoreCounts> RangeMerger::merge_undivided(const wire::RestoreTask& task,
+                                                   const DifferenceObserver& observe_difference) {
+  uint64_t reported_count = 0;
+  RestoreTaskContext context = make_context(reported_count);
+  context.read_range = source_.read_range;
+  context.check_keyspace = std::bind_front(&RangeMerger::check_keyspace, this);
+  context.observe_difference = observe_difference;
+  return run_restore_task(task, context);
+}
+
+Result<RestoreCounts> RangeMerger::merge_keyspace(wire::RestoreTask task, const std::string& keyspace) {
+  const Result<v1::GetRoutesResponse> routes = client_.get_routes(options_);
+  if (!routes) return tl::unexpected(routes.error());
+  const bool is_missing = task.is_target_empty();
+  if (!is_missing) {
+    StoredRecordReader reader(client_, options_, make_range_scan(task.restore()));
+    const Result<const v1::Record*> first = reader.peek_record();
+    if (!first) return tl::unexpected(first.error());
+    task.set_is_target_empty(*first == nullptr);
+  }
+  Result<RestoreCounts> counts = merge_parts(task, source_.parts.at(keyspace), *routes);
+  if (!counts || counts->part_error().empty()) return counts;
+  observer_.report_notice(fmt::format("reading keyspace {} in one pass, because a part of it failed: {}",
+                                      keyspace, counts->part_error()));
+  task.set_is_target_empty(is_missing);
+  counts = merge_undivided(task, nullptr);
+  if (counts) counts->add_undivided_keyspaces(keyspace);
+  return counts;
+}
+
+Result<RestoreCounts> RangeMerger::merge_parts(const wire::RestoreTask& task,
+                                               const std::vector<wire::RestorePart>& parts,
+                                               const v1::GetRoutesResponse& routes) {
+  TaskDispatcher* const nodes = restore_options_.nodes;
+  const std::string end_key = KeyRange::from_bounds(task.restore()).end;
+  std::stop_source stop;
+  std::counting_semaphore<> local_slots(kMaxLocalTaskCount);
+  const auto merge_part = [&](const wire::RestorePart& part) -> Result<RestoreCounts> {
+    wire::Task remote;
+    wire::RestoreTask& part_task = *remote.mutable_restore() = task;
+    *part_task.mutable_part() = part;
+    uint64_t reported_count = 0;
+    RestoreTaskContext context = make_context(reported_count);
+    context.stop = stop.get_token();
+    const ChangePageReader read_page = [&](const std::string& cursor) {
+      return source_.read_changes(static_cast<uint8_t>(part.index()), cursor, end_key);
+    };
+    if (nodes != nullptr) {
+      const auto status = nodes->try_run_task(
+          remote, find_part_owner(routes, part_task),
+          {.report_progress = context.report_progress, .read_changes = read_page}, context.stop);
+      if (status) return status->counts();
+    }
+    context.read_range = std::bind_front(read_part_records, std::cref(*source_.repository), part, read_page);
+    local_slots.acquire();
+    Result<RestoreCounts> counts = run_restore_task(part_task, context);
+    local_slots.release();
+    return counts;
+  };
+
+  std::atomic<size_t> next_index = 0;
+  // The sum, or the first failure.
+  Result<RestoreCounts> total;
+  const auto run_thread = [&] {
+    for (size_t index = next_index++; index < parts.size() && !stop.stop_requested(); index = next_index++) {
+      Result<RestoreCounts> counts = merge_part(parts[index]);
+      const std::scoped_lock lock(mutex_);
+      if (stop.stop_requested()) return;
+      if (counts && counts->part_error().empty()) {
+        add_restore_counts(*total, *counts);
+      } else {
+        total = std::move(counts);
+        stop.request_stop();
+      }
+    }
+  };
+  const size_t node_count = nodes == nullptr ? 0 : nodes->get_node_count();
+  std::vector<std::future<void>> threads(
+      std::min(parts.size(), std::max(kMaxLocalTaskCount, kTaskCountPerNode * node_count)));
+  for (auto& thread : threads) thread = std::async(std::launch::async, run_thread);
+  for (auto& thread : threads) thread.get();
+  return total;
+}
+
+}  // namespace twinstore

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <mutex>
+
+#include "backup/restore_task.h"
+
+namespace twinstore {
+
+using VolumeCounts = std::map<std::string, uint32_t>;
+
+// One pass of a restore over the backup's records. It divides key ranges into tasks, and runs those on the
+// nodes or on threads of this process.
+class RangeMerger {
+ public:
+  using DifferenceObserver = decltype(RestoreTaskContext::observe_difference);
+
+  // `volume_counts` are the cluster's. The progress messages start with `verb`.
+  RangeMerger(BlockingClient& client, CallOptions options, const RestoreSource& source,
+              const BackupObserver& observer, const RestoreOptions& restore_options,
+              VolumeCounts volume_counts, std::string verb)
+      : client_(client),
+        options_(options),
+        source_(source),
+        observer_(observer),
+        restore_options_(restore_options),
+        volume_counts_(std::move(volume_counts)),
+        verb_(std::move(verb)) {}
+
+  // Merges the range of `restore`, except `skipped_keyspaces`; see run_restore_task(). `comparison` is the
+  // result of an earlier pass, or empty. With `observe_difference`, one thread reads the keys in order.
+  Result<RestoreCounts> merge_range(const v1::Restore& restore,
+                                    const std::set<std::string>& skipped_keyspaces,
+                                    const RestoreCounts& comparison,
+                                    const DifferenceObserver& observe_difference = nullptr);
+
+ private:
+  Result<> check_keyspace(std::string_view name) const;
+  RestoreTaskContext make_context(uint64_t& reported_count);
+  Result<RestoreCounts> merge_keyspace(wire::RestoreTask task, const std::string& keyspace);
+  Result<RestoreCounts> merge_undivided(const wire::RestoreTask& task,
+                                        const DifferenceObserver& observe_difference);
+  Result<RestoreCounts> merge_parts(const wire::RestoreTask& task,
+                                    const std::vector<wire::RestorePart>& parts,
+                                    const v1::GetRoutesResponse& routes);
+
+  BlockingClient& client_;
+  const CallOptions options_;
+  const RestoreSource& source_;
+  const BackupObserver& observer_;
+  const RestoreOptions& restore_options_;
+  const VolumeCounts volume_counts_;
+  const std::string verb_;
+  // Guards `record_count_` and the calls of `observer_`.
+  std::mutex mutex_;
+  uint64_t record_count_ = 0;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,34 @@
+#pragma once
+
+// A part is the share of a keyspace that one partition of a base holds. A restore reads its parts in
+// parallel.
+
+#include "backup/record_history.h"
+
+namespace twinstore {
+
+// The partition of `base` at `partition` holds the keys whose volume index, modulo `count`, is `index`.
+wire::RestorePart make_restore_part(const RepositoryBase& base, int partition, uint32_t volume_count,
+                                    uint32_t count, uint32_t index);
+// The `index` of the part that holds `key`, among those of the keyspace of `part`.
+uint32_t compute_part_index(const wire::RestorePart& part, std::string_view key);
+
+// The keys whose volume index in the cluster, modulo `count`, is `index`.
+struct ScanPartition {
+  uint32_t count = 1;
+  uint32_t index = 0;
+};
+
+// The smallest partition of a scan of `volume_count` volumes that has all keys of `part`. Empty if `part` can
+// have none.
+std::optional<ScanPartition> find_scan_partition(const wire::RestorePart& part, uint32_t volume_count);
+
+// Returns the page of the part's changes at a cursor.
+using ChangePageReader = std::function<Result<wire::ChangePage>(const std::string& cursor)>;
+
+// The records of `part` in `range`, in key order. It reads one page of changes ahead.
+Result<> read_part_records(const Repository& repository, const wire::RestorePart& part,
+                           const ChangePageReader& read_page, const KeyRange& range,
+                           const RecordHistory::RecordHandler& handle_record);
+
+}  // namespace twinstore

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "common/runtime.h"
+
+namespace twinstore {
+
+// A command gives up on a node that does not answer a poll within this time.
+inline constexpr Duration kTaskPollTimeout = 5s;
+// A node stops a task that has not been polled for this long.
+inline constexpr Duration kTaskLease = 15s;
+static_assert(kTaskLease > 2 * kTaskPollTimeout);
+
+// The tasks that one node runs: for one command, and in all. Each takes up to about 200 MB of memory.
+inline constexpr int kMaxCommandTaskCount = 4;
+inline constexpr int kMaxNodeTaskCount = 8;
+static_assert(kMaxNodeTaskCount >= 2 * kMaxCommandTaskCount, "a restore runs beside a follower");
+
+}  // namespace twinstore
