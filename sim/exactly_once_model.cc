@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/connect_protocol.h"
+#include "common/keys.h"
 
 namespace twinstore::sim {
 namespace {
@@ -397,7 +398,8 @@ Violation check_restore(const Replay& replay, const Model::Restore& restore) {
     if (!restore.restored_values || !restore.range.contains(key)) continue;
     const auto found = restore.restored_values->find(key);
     const int64_t expected_value = found == restore.restored_values->end() ? 0 : found->second;
-    if (replay.has_record_within(key, restore.start, restore.end,
+    const bool is_continued = restore.finished_keyspaces.contains(std::string(get_keyspace_name(key)));
+    if (replay.has_record_within(key, is_continued ? restore.first_run_start : restore.start, restore.end,
                                  [&](Record record) { return record.value == expected_value; }))
       continue;
     return fmt::format("the restore from {:.6f} s succeeded, but {:.40} never had the backup's value {}",

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -88,6 +89,9 @@ class ExactlyOnceModel {
     bool may_leave_uncertainty = false;
     // Set if the restore itself succeeded and replaces existing records: the backup's values in `range`.
     std::optional<std::map<std::string, int64_t>> restored_values;
+    // It has left these to an unfinished run with the same backup and keys, the first of which started then.
+    std::set<std::string> finished_keyspaces = {};
+    Time first_run_start = start;
   };
 
   struct Read {

@@ -6,6 +6,7 @@
 #include "common/keys.h"
 #include "common/token.h"
 #include "sim/requests.h"
+#include "sim/seed.h"
 
 namespace twinstore::sim {
 namespace {
@@ -234,6 +235,7 @@ void ExactlyOnceWorkload::send_commit(size_t index, Task done) {
                             (request.outcome_key().empty() ? !is_subset(mask, caller->keyspace_region_mask)
                                                            : !is_subset(plan.home_mask, caller->region_mask));
   if (!is_forbidden) caller = &draw_caller(index, variant);
+  request.set_is_bulk_load(draw_bulk_load(scenario_.get_cluster().get_options().seed, random_));
   caller->client->get_client().commit(
       request, draw_call_options(), [=, this, &plan](const Result<v1::CommitResponse>& response) {
         if (response) plan.next_attempt = std::max(plan.next_attempt, response->next_attempt());

@@ -88,6 +88,8 @@ void InvariantChecker::index_entry(VolumeId volume, const LogEntry& entry) {
       transaction_records_[record.transaction_id()].emplace(volume, record.timestamp());
     } else if (kind == CommandKind::kCommit) {
       const auto commit = parse_stored<wire::Commit>(message);
+      if (commit.log() == 0 && !commit.has_format2_decision())
+        return index_direct_commit(volume, position, commit);
       part_positions_[{{commit.log(), commit.timestamp()}, volume}].insert(position);
       check_discard({commit.log(), commit.timestamp()});
       check_mutation_count(volume, commit);
@@ -107,6 +109,20 @@ void InvariantChecker::index_entry(VolumeId volume, const LogEntry& entry) {
       }
     }
   });
+}
+
+// The volume's entry stands for the record of a commit log.
+void InvariantChecker::index_direct_commit(VolumeId volume, LogPosition position,
+                                           const wire::Commit& commit) {
+  wire::CommitRecord record;
+  record.set_timestamp(commit.timestamp());
+  record.set_transaction_id(commit.transaction_id());
+  *record.mutable_outcome() = parse_stored<wire::StoredOutcome>(commit.outcome());
+  wire::CommitRecord::Part& part = *record.add_parts();
+  part.set_volume(volume);
+  part.set_mutations(commit.mutations());
+  records_[{volume, commit.timestamp()}] = {position, std::move(record), world_.now()};
+  transaction_records_[commit.transaction_id()].emplace(volume, commit.timestamp());
 }
 
 void InvariantChecker::check_mutation_count(VolumeId volume, const wire::Commit& commit) {

@@ -92,6 +92,7 @@ class InvariantChecker : public DiskObserver {
   // The volumes of an acknowledged record have synced its staged values as durably as its client was told.
   void check_staged_values(const wire::CommitRecord& record, v1::Durability durability);
   // A volume logs every mutation of its part, unless an operator has accepted a loss.
+  void index_direct_commit(VolumeId volume, LogPosition position, const wire::Commit& commit);
   void check_mutation_count(VolumeId volume, const wire::Commit& commit);
   void inherit_history(VolumeId parent, VolumeId child);
   void add_committed(VolumeId volume, LogPosition position);

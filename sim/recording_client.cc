@@ -1,6 +1,7 @@
 #include "sim/recording_client.h"
 
 #include "sim/exactly_once_model.h"
+#include "sim/seed.h"
 
 namespace twinstore::sim {
 namespace {
@@ -37,7 +38,9 @@ void RecordingClient::commit(const v1::CommitRequest& request, CallOptions optio
   if (world_.is_tracing()) world_.trace("commit {}", request.ShortDebugString().substr(0, 600));
   const OperationIndex index =
       history_.begin_commit(request, world_.now(), options.priority.value_or(WorkClass::kCounter));
-  client_.commit(request, options,
+  v1::CommitRequest sent = request;
+  if (draw_bulk_load(cluster_.get_options().seed, world_.get_random())) sent.set_is_bulk_load(true);
+  client_.commit(sent, options,
                  [this, index, id = request.transaction_id(), start = world_.now(),
                   done = std::move(done)](Result<v1::CommitResponse> response) {
                    trace_result("commit " + id, start, response);

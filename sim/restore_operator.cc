@@ -138,6 +138,12 @@ Result<> RestoreOperator::run_restore(Client& client, const RestoreRun& run) {
         return other.start <= run.backup.end && other.end >= run.backup.start;
       });
 
+  for (const RestoreRun& other : runs_) {
+    if (&other.backup == &run.backup && other.restore.end == Time::max() &&
+        other.restore.range == run.restore.range)
+      run.restore.first_run_start = std::min(run.restore.first_run_start, other.restore.start);
+  }
+
   const Result<Repository> repository = Repository::open_existing(run.backup.path, /*key_file=*/"");
   if (!repository) return tl::unexpected(repository.error());
   const Result<RestoreSource> source = open_snapshot_source(*repository, run.selection);
@@ -153,6 +159,7 @@ Result<> RestoreOperator::run_restore(Client& client, const RestoreRun& run) {
 
   TWINSTORE_PROBE("sim.restore_succeeded");
   run.restore.end = world_.now();
+  run.restore.finished_keyspaces = {counts->finished_keyspaces().begin(), counts->finished_keyspaces().end()};
   for (ExactlyOnceModel::Restore& other : model_.restores) {
     if (is_repeating_ && contains_range(run.restore.range, other.range))
       other.end = std::min(other.end, world_.now());

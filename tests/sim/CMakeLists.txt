@@ -13,6 +13,10 @@ foreach(first_seed 1000000 1000040)
   set_tests_properties(SimulatorSeeds.From${first_seed} PROPERTIES COST 20)
 endforeach()
 
+# From kFirstBulkLoadSeed.
+add_test(NAME SimulatorSeeds.From9000000 COMMAND twinstore-sim run --first-seed 9000000 --seeds 30 --jobs 1)
+set_tests_properties(SimulatorSeeds.From9000000 PROPERTIES COST 20)
+
 # From kFirstWitnessSeed.
 add_test(NAME SimulatorSeeds.From4000000 COMMAND twinstore-sim run --first-seed 4000000 --seeds 36 --jobs 1)
 set_tests_properties(SimulatorSeeds.From4000000 PROPERTIES COST 20)

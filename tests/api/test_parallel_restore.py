@@ -1,0 +1,296 @@
+"""Backups and restores that run on the nodes, by keyspace, and with the cluster's configuration."""
+
+import base64
+import dataclasses
+import json
+import os
+import re
+import subprocess
+import tempfile
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from unittest import mock
+
+from backup_test_case import BackupTestCase, wait_until
+from mock_s3_store import MockS3Store
+from test_s3_backup import SECRET_ACCESS_KEY, make_environment
+from twinstore import Add, Client, ClientConfig, Delete, Put, TwinstoreError
+
+ROW_COUNT = 3000
+
+
+class NodeTaskTestCase(BackupTestCase):
+    """The nodes may use `root`, and s3://backups/nodes."""
+
+    lab_options = f"{BackupTestCase.lab_options} --volumes 8"
+    root: Path
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.root = Path(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="twinstore-store-")))
+        cls.store = cls.enterClassContext(MockS3Store())
+        threading.Thread(target=cls.store.serve_forever).start()
+        cls.addClassCleanup(cls.store.shutdown)
+        environment = make_environment(f"http://127.0.0.1:{cls.store.server_port}")
+        environment["TWINSTORE_BACKUP_LOCATIONS"] = f"{cls.root},s3://backups/nodes"
+        cls.enterClassContext(mock.patch.dict(os.environ, environment))
+        super().setUpClass()
+
+    def import_rows(self, prefix: str, row_count: int = ROW_COUNT) -> None:
+        """Every 500th value is large, and every 100th is of middle size."""
+        sizes = (40_000 if n % 500 == 0 else 10_000 if n % 100 == 0 else 20 for n in range(row_count))
+        rows = "".join(f"{prefix}{n:05},{os.urandom(size // 2).hex()}\n" for n, size in enumerate(sizes))
+        (self.directory / "rows.csv").write_text(f"key,value\n{rows}")
+        self.run_command("import rows.csv")
+
+    def run_with_notices(self, line: str) -> str:
+        command = f"twinstore backup {line} --key-file key 2>&1"
+        return self.run_program("sh", "-c", command)
+
+    def read_node_logs(self, lab_directory: Path | None = None) -> dict[str, str]:
+        paths = (lab_directory or self.lab_directory).glob("*/log")
+        return {str(path): path.read_text(errors="replace") for path in paths}
+
+    def count_finished_tasks(self, kind: str, location: object, lab_directory: Path | None = None) -> list[int]:
+        """By node that has finished one."""
+        pattern = rf'a task of a {kind} in "{re.escape(str(location))}/?" has finished'
+        counts = (len(re.findall(pattern, log)) for log in self.read_node_logs(lab_directory).values())
+        return [count for count in counts if count > 0]
+
+
+def scan_cluster(config_path: Path, prefix: str) -> dict[str, object]:
+    with Client(ClientConfig.read_file(config_path), timeout=30) as client:
+        return {record.key: record.value for record in client.scan(prefix)}
+
+
+class NodeTaskTest(NodeTaskTestCase):
+    def test_nodes_write_and_restore_a_snapshot_in_s3_without_disclosing_secrets(self):
+        location = "s3://backups/nodes/snapshot"
+        self.import_rows("north/s3/")
+        expected = self.scan_values("north/s3/")
+        self.assertIn("4 of 4 nodes", self.run_with_notices(f"create {location} north/s3/"))
+        self.assertEqual(len(self.count_finished_tasks("backup", location)), 4)
+
+        keys = sorted(expected)
+        self.client.commit([Delete(key) for key in keys[:700]] + [Put(key, "bad") for key in keys[700:800]])
+        self.client.commit([Put(f"north/s3/extra{n}", "bad") for n in range(50)])
+        output = self.run_with_notices(f"restore {location} --existing replace")
+        self.assertIn("700 missing records written, 2200 already equal, 100 different records replaced, 50 ", output)
+        self.assertNotIn("one pass", output)
+        self.assertEqual(self.scan_values("north/s3/"), expected)
+        # Each of the 8 parts is compared, and then written.
+        self.assertEqual(sum(self.count_finished_tasks("restore", location)), 16)
+
+        key = (self.directory / "key").read_text().strip()
+        token = json.loads(self.config_path.read_text())["token"]
+        texts = [*self.read_node_logs().values(), self.run_command("events"), self.run_command("status --json")]
+        for secret in (key, base64.b64encode(bytes.fromhex(key)).decode(), token, SECRET_ACCESS_KEY):
+            self.assertFalse(any(secret in text for text in texts))
+
+    def test_nodes_restore_a_moment_into_other_volume_counts(self):
+        location = self.root / "moment"
+        self.run_command("keyspace add moment --volumes 12")
+        self.import_rows("moment/")
+        self.client.commit([Put("moment/ledger", 100)])
+        follower = self.start_follower(f"{location} moment/ --name moment")
+        self.wait_for_backup(str(location))
+        self.assertEqual(sum(self.count_finished_tasks("backup", location)), 9)
+        # One part's changes take several pages.
+        for index in range(4):
+            self.client.commit([Put(f"moment/{{photos}}/{index}", os.urandom(1 << 20)), Add("moment/ledger", 5)])
+        version = self.client.commit([Delete("moment/00007"), Put("moment/00008", "new"), Put("moment/z", 1)]).version
+        expected = self.scan_values("moment/")
+        self.wait_for_backup(str(location), self.client.commit([Add("moment/ledger", 1000)]).version)
+        self.stop_follower(follower)
+
+        other = self.start_other_cluster()
+        self.run_command(f"keyspace add moment --volumes 18 --config {other}")
+        for extra_count in (0, 20):
+            with Client(ClientConfig.read_file(other), timeout=30) as client:
+                for n in range(extra_count):
+                    client.commit([Put(f"moment/extra{n}", "bad")])
+            output = self.run_with_notices(f"restore {location} --at {version} --existing replace --config {other}")
+            self.assertIn(f"0 different records replaced, {extra_count} records outside", output)
+            self.assertNotIn("one pass", output)
+            self.assertEqual(scan_cluster(other, "moment/"), expected)
+        self.assertEqual(sum(self.count_finished_tasks("restore", location, other.parent)), 32)
+
+    def test_bases_share_unchanged_images_until_the_last_one_expires(self):
+        location = self.root / "shared"
+        image_bytes = 50_000
+        self.client.commit([Put(f"state/image/{n}", os.urandom(image_bytes)) for n in range(80)])
+
+        def list_bases() -> list[Path]:
+            return sorted(path for path in location.glob("base-*") if any(path.glob("*[0-9]")))
+
+        def count_stored_images() -> int:
+            return sum(path.stat().st_size for path in location.glob("base-*/*[0-9]")) // image_bytes
+
+        def follow_until_bases_are_replaced(options: str = "") -> None:
+            version = self.client.commit([Add("state/image/counter", 1)]).version
+            follower = self.start_follower(
+                f"{location} state/image/ --name shared --base-interval-days 0 --retention-days 0 {options}"
+            )
+            wait_until(lambda: any(first > version for first, _ in self.list_periods(str(location))), "bases expire")
+            self.stop_follower(follower)
+
+        follower = self.start_follower(f"{location} state/image/ --name shared")
+        self.wait_for_backup(str(location))
+        self.stop_follower(follower)
+        first_base = list_bases()[0]
+        self.client.commit([Put("state/image/3", os.urandom(image_bytes)), Delete("state/image/4")])
+        follow_until_bases_are_replaced()
+        # Each base since has one image of its own.
+        self.assertLessEqual(count_stored_images(), 80 + len(list_bases()))
+        self.assertIn(first_base, list_bases())
+        self.assertIn("intact", self.run_backup(f"verify {location}"))
+        self.assertIn(f"{image_bytes} bytes of data", self.run_backup(f"history {location} state/image/5"))
+        expected = self.scan_values("state/image/")
+        self.client.commit([Delete(key) for key in expected])
+        self.run_backup(f"restore {location}")
+        self.assertEqual(self.scan_values("state/image/"), expected)
+
+        chunk = max(first_base.iterdir(), key=lambda path: path.stat().st_size)
+        chunk.rename(self.directory / "chunk")
+        self.assertIn(chunk.name, self.run_backup(f"verify {location}", 1))
+        (self.directory / "chunk").rename(chunk)
+        follow_until_bases_are_replaced("--share-days 0")
+        self.start_follower(f"{location} state/image/ --name shared --retention-days 0")
+        wait_until(lambda: first_base not in list_bases(), "the shared chunks are deleted")
+
+    def test_command_does_the_work_where_the_nodes_may_not(self):
+        self.import_rows("south/local/", 100)
+        (self.directory / "elsewhere").mkdir()
+        (self.root / "link").symlink_to(self.directory / "elsewhere")
+        for location in (self.directory / "private", "s3://backups/nodes-not", self.root / "link/backup"):
+            self.run_backup(f"create {location} south/local/")
+            self.client.commit([Delete("south/local/00001")])
+            self.assertIn("1 missing records written", self.run_backup(f"restore {location}"))
+            self.assertEqual(self.count_finished_tasks("(?:backup|restore)", location), [])
+
+    def test_node_refuses_other_roles_and_invalid_tasks(self):
+        config = json.loads(self.config_path.read_text())
+        url = config["sites"]["north"][0]
+
+        def call_node(method: str, token: str, request: dict[str, object]) -> str:
+            command = ["curl", "-s", "--noproxy", "*", "--cacert", self.lab_directory / config["ca_file"]]
+            command += ["-H", f"authorization: Bearer {token}", "--json", json.dumps(request)]
+            return json.loads(self.run_program(*command, f"{url}/twinstore.wire.BackupService/{method}")).get("code")
+
+        tokens = {"admin": config["token"]}
+        for role in ("writer", "backup"):
+            tokens[role] = self.run_command(f"token create {role}-probe --role {role}").strip()
+        poll = {"location": f"{self.root}/a", "taskId": "id"}
+        cases = [
+            ("PollBaseTask", "backup", poll, None),
+            ("PollBaseTask", "writer", poll, "permission_denied"),
+            ("GetConfiguration", "writer", {}, "permission_denied"),
+            ("PollRestoreTask", "backup", poll, "permission_denied"),
+            ("PollBaseTask", "backup", {**poll, "task": {"restore": {}}}, "permission_denied"),
+            ("PollBaseTask", "backup", {**poll, "task": {"base": {"partition": 3}}}, "invalid_argument"),
+            ("PollRestoreTask", "admin", {**poll, "task": {"restore": {}}}, "invalid_argument"),
+            ("PollBaseTask", "admin", {"location": f"{self.root}/../a"}, "failed_precondition"),
+            ("PollBaseTask", "admin", {"location": f"{self.root}-other"}, "failed_precondition"),
+        ]
+        for method, role, request, code in cases:
+            self.assertEqual(call_node(method, tokens[role], request), code, (method, role, request))
+
+
+@contextmanager
+def block_second_read(path: Path) -> Iterator[Callable[[], int]]:
+    """Yields a function that returns once the second reader of `path` waits. Only that reader gets no contents."""
+    contents = path.read_bytes()
+
+    def create_fifo() -> None:
+        path.unlink()
+        os.mkfifo(path)
+
+    create_fifo()
+    with ThreadPoolExecutor() as executor:
+
+        def wait_for_second_read() -> int:
+            with path.open("wb") as fifo:
+                create_fifo()
+                fifo.write(contents)
+            descriptor = os.open(path, os.O_WRONLY)
+            path.unlink()
+            path.write_bytes(contents)
+            return descriptor
+
+        descriptor = executor.submit(wait_for_second_read)
+        yield lambda: descriptor.result(timeout=120)
+        os.close(descriptor.result())
+
+
+class InterruptedRestoreTest(NodeTaskTestCase):
+    def start_restore(self, arguments: str) -> subprocess.Popen[str]:
+        command = f"twinstore backup restore {arguments} --key-file key".split()
+        process = subprocess.Popen(
+            command, cwd=self.directory, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        )
+        self.addCleanup(process.communicate)
+        self.addCleanup(process.kill)
+        return process
+
+    def test_keyspaces_and_tokens_return_one_by_one_and_survive_crashes(self):
+        location = self.root / "cluster"
+        self.run_command("keyspace add licences --volumes 2 --site south")
+        self.run_command("keyspace add images --volumes 8")
+        self.run_command("settings set storage.outcome_retention_h=200")
+        office, central = (
+            self.run_command(f"token create {name} --role writer").strip()
+            for name in ("office --prefix licences/", "central")
+        )
+        self.import_rows("licences/", 100)
+        self.import_rows("images/")
+        fee = [Add("licences/fees", 7)]
+        receipt = self.client.commit(fee, transaction_id="receipt")
+        follower = self.start_follower(str(location))
+        self.wait_for_backup(str(location))
+        self.stop_follower(follower)
+
+        other = self.start_other_cluster()
+        arguments = f"{location} --config {other} --with-configuration"
+        self.assertIn("add --with-configuration", self.run_backup(f"restore {location} --config {other}", 1))
+        self.assertIn("3101 missing", self.run_backup(f"restore {arguments} --dry-run"))
+        self.assertNotIn("KEYSPACE_ADDED", self.run_command(f"events --config {other}"))
+
+        def connect(token: str) -> Client:
+            config = ClientConfig.read_file(other)
+            return self.enterContext(Client(dataclasses.replace(config, token=token), timeout=30))
+
+        # The partitions are in the order of the keyspaces' names.
+        chunk = next(location.glob("base-*/0003-00000000"))
+        with block_second_read(chunk) as wait_for_reader:
+            restore = self.start_restore(arguments)
+            wait_for_reader()
+            self.assertEqual(connect(office).commit(fee, transaction_id="receipt").version, receipt.version)
+            connect(office).commit([Put("licences/00001", "renewed")])
+            with self.assertRaisesRegex(TwinstoreError, "token"):
+                connect(central).get(["images/00001"])
+            self.assertIn("unfinished restore", self.run_command(f"put images/x y --config {other}", 1))
+            restore.kill()
+            restore.wait()
+
+        with block_second_read(chunk) as wait_for_reader:
+            restore = self.start_restore(f"{arguments} --existing replace")
+            wait_for_reader()
+            pids = self.run_program("sh", "-c", f"find /proc/[0-9]*/fd -lname '{chunk}*' 2>/dev/null; true")
+            node_pid = next(pid for pid in re.findall(r"/proc/(\d+)/", pids) if int(pid) != os.getpid())
+            node = Path(Path(f"/proc/{node_pid}/cmdline").read_text().split("\0")[4]).parent.name
+            self.run_program("twinstore-lab", "fault", "kill", f"node:{node}", "--dir", other.parent)
+            output = restore.communicate(timeout=120)[0]
+        self.assertEqual(restore.returncode, 0, output)
+        self.assertIn(f"a task moves from node {node}", output)
+        self.assertIn("without the keyspaces that it finished", output)
+
+        self.assertEqual(scan_cluster(other, "images/"), self.scan_values("images/"))
+        self.assertEqual(
+            scan_cluster(other, "licences/"), {**self.scan_values("licences/"), "licences/00001": "renewed"}
+        )
+        wait_until(lambda: connect(central).get(["images/00001"])[0].version, "the token works")
+        self.assertRegex(self.run_command(f"settings show --config {other}"), r"outcome_retention_h +200")
+        self.assertIn("licences with 2 volumes at site south", self.run_command(f"events --config {other}"))
