@@ -1,0 +1,70 @@
+# Backup and restore on every node
+
+Model-written.
+
+## Problem
+
+One process read a backup and committed it through the commit logs, at 35 to 66 MB/s: five to ten days for 30 TB. The nodes wrote about 4.5 bytes for each byte of each copy.
+No keyspace took writes until all were restored, and keyspaces, settings and tokens had to be created again by hand.
+
+## How the records reach the copies
+
+Only the last option was built. The figures of the others are counted.
+
+| Option | Writes per byte and copy | Why not |
+|---|---|---|
+| Load one copy's files, and let resynchronization make the others | 1.0 | Entries commit beside the one loaded copy, so its failure leaves a history that no disk has, and needs `accept-loss`. The controller would need a rule to reset the volume. |
+| Every member stages the files, and one entry installs them | 1.0 | A copy without the files cannot replay that entry, which touches catch-up, recovery and salvage. The volume's outcomes must be merged into the new generation. |
+| Either of those | | Each volume needs one sorted stream, so an unsorted import needs an external sort, and another volume count makes each node read every partition. The feed lacks the records, so every consumer and the continuous backup must start again. A restore over existing records needs the former path too. |
+| Entries whose bodies are only in memory | 1.0 | After a blackout, copies have flushed different prefixes. |
+| **A transaction of one volume commits in that volume's log** | 1.0 for large values; the compressed log and one table for small ones | Chosen. |
+
+Replication has no new rule, and the importer, exactly once, snapshots, the feed and undo are unchanged. The price is that small records which do not compress are written twice.
+
+Three things remove the other writes. The entry is compressed. A value from 8 KiB shares one copy between the log and the cells, also below the 32 KiB from which values are staged. And a flush above all stored keys
+gets its own table, which RocksDB ingests into the last level; before, the row that counts ingestions made every flush overlap every other.
+
+### Wrong guesses
+
+| Guess | What showed it | Fix |
+|---|---|---|
+| A restore's writes may be visible before they commit, since nobody else writes its range. | Reasoning: a repeated task would find the write equal and skip it, and a failover would then lose it. | B1 |
+| The last copy need only refuse reads while it holds an undecided entry. | Reading L17 again: it may also lack one that the other copies later recover, below a version that it has served as complete. | B3 |
+| A direct commit needs no rule for splits, since a split begins a new tenure. | The two halves may keep different uncommitted entries. | A loading volume is not split. |
+| Any compression ratio is fine. | Replays and fetches bound their work by an entry's stored size. | Frames are padded to a fifth. |
+
+## Dividing the work
+
+| Option | Result |
+|---|---|
+| Tasks by key range | Each holds chunks of all partitions in memory, gigabytes at 64 partitions, and each volume gets interleaved streams, which are compacted. |
+| **Tasks by partition** | Chosen. One chunk at a time, and each volume gets its keys in order. It relies on how scans divide volumes, so every key of both sides is checked, and a mismatch falls back to one pass. |
+| Each node reads and sorts the changes since the base | 48 times the segments, and a work directory on each node. |
+| **The command sorts them once, and sends each task its pages** | Chosen. |
+
+A task is the command's own code on the node's threads, as an ordinary client. So admission control, tokens and the distrust of the store apply unchanged, and the command can run any task itself.
+It takes no node's word: it reads a partition's last chunk from the store, and only its own run decides that a task has failed.
+
+| Who names the store | Verdict |
+|---|---|
+| The request has the endpoint and credentials | A backup token could make nodes call any address, and credentials would travel. |
+| A setting in the map | An admin token could make nodes write any path, and the map is shown in the status. |
+| **The node's own options and environment** | Chosen. Without them the command works alone, as before. |
+
+## One restore per keyspace
+
+A list of finished keyspaces in one restore would have told an undo that a rerun had replaced their history again. Separate restores already compose, so each keyspace has its own. They begin in one map revision:
+otherwise a rerun could not tell a finished keyspace from one that had not begun. All outcomes are marked before any keyspace finishes, because an abort may be stored in another keyspace than the one it protects.
+
+## Shared images
+
+Six weekly bases of 100 TB would take 600 TB. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| Reuse whole chunks | A chunk holds 160 images. With 0.2% new ones a week, a quarter of the chunks change, and all do if small records lie between the images. |
+| An object for each image, or packs with reference counts | A billion objects, or a garbage collector whose deletions would rest on the store's listings. |
+| Refer to whichever base first held the value | A reader needs a chunk of every earlier base in memory, and almost no chunk is ever freed. |
+| **A partition refers to one full partition of an earlier base** | Chosen. The shared partition is an entry of the later base too, so verification covers it, and it is deleted with the last base that lists it. |
+
+The writer compares bytes rather than versions. That reads the shared chunks each week, but it proves that they are intact, and still shares after a restore has changed every version. The cluster's disks are read in full either way.
