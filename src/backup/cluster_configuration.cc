@@ -82,7 +82,7 @@ Result<> ConfigurationRestorer::restore_settings(const wire::ClusterSettings& cu
       *request.add_settings() = setting;
     }
   }
-  const Result<> changed = request.settings().empty() ? Result<>() : apply_change("SetSettings", request);
+  Result<> changed = request.settings().empty() ? Result<>() : apply_change("SetSettings", request);
   if (changed || changed.error().code != ErrorCode::kFailedPrecondition) return changed;
   // A timing that this cluster's network does not allow must not stop the restore of the records.
   report_notice_("the settings are not restored: " + changed.error().message);
