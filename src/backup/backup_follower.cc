@@ -7,6 +7,7 @@
 #include "backup/base_writer.h"
 #include "backup/cluster_configuration.h"
 #include "backup/repository_writer.h"
+#include "backup/restore_part.h"
 #include "backup/retention.h"
 #include "backup/shared_partitions.h"
 #include "backup/task_dispatcher.h"
@@ -301,7 +302,11 @@ class BackupFollower {
     if (plan.base_action == BaseAction::kStartNew || has_lost_keyspace(*bases.rbegin(), *volume_counts)) {
       const Result<bool> is_added =
           plan_base(options_.prefix, *volume_counts, pending_.next_token(), partition_count)
-              .and_then([&](RepositoryBase base) {
+              .and_then([&](RepositoryBase base) -> Result<bool> {
+                const auto listing = client_.call_admin<v1::ListRestoresResponse>(
+                    "ListRestores", v1::ListRestoresRequest(), options_.call_options);
+                if (!listing) return tl::unexpected(listing.error());
+                describe_split_partitions(*listing, base);
                 add_shared_partitions(writer_.get_catalog(), options_.max_shared_age, base);
                 return writer_.add_base(base, *volume_counts);
               });

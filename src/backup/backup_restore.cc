@@ -38,6 +38,14 @@ v1::Restore describe_restore(const RestoreSource& source, ExistingRecords existi
   return restore;
 }
 
+VolumeCounts get_initial_volume_counts(const v1::ListRestoresResponse& listing) {
+  VolumeCounts counts;
+  for (const v1::ListRestoresResponse::Keyspace& keyspace : listing.keyspaces())
+    counts[keyspace.name()] =
+        keyspace.initial_volume_count() != 0 ? keyspace.initial_volume_count() : keyspace.volume_count();
+  return counts;
+}
+
 std::string make_job_id(const v1::Restore& description) {
   const std::string text =
       fmt::format("{:?} {} {:?} {:?} {:?}", description.source_cluster_id(), description.source_version(),
@@ -73,10 +81,9 @@ Result<RestorePlan> plan_restore(BlockingClient& client, CallOptions options, co
     if (get_keyspace_name(entry->restore.prefix()).empty() && range.intersect(entry->range) == entry->range)
       is_divided = false;
   }
-  RestorePlan plan;
+  RestorePlan plan{.volume_counts = get_initial_volume_counts(*list)};
   for (const v1::ListRestoresResponse::Keyspace& keyspace : list->keyspaces()) {
     const std::string& name = keyspace.name();
-    plan.volume_counts[name] = keyspace.volume_count();
     if (!is_divided || !range.overlaps_keyspace(name)) continue;
     const auto overlaps_keyspace = [&](const KeyRange& keys) { return keys.overlaps_keyspace(name); };
     if (is_resumed && std::ranges::none_of(unfinished_ranges, overlaps_keyspace)) {
@@ -173,7 +180,9 @@ Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options
       RestoreSession::begin_sessions(client, options, description, source.has_outcomes, plan->keyspaces);
   if (!sessions) return tl::unexpected(sessions.error());
   // A restore of the whole range includes the keyspaces that were added until it began.
-  const Result<VolumeCounts> volume_counts = client.get_volume_counts(options);
+  const Result<VolumeCounts> volume_counts =
+      client.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options)
+          .map(get_initial_volume_counts);
   if (!volume_counts) return tl::unexpected(volume_counts.error());
 
   // A transaction may span keyspaces, so all are marked before any takes writes.

@@ -1,5 +1,6 @@
 #include "backup/cluster_configuration.h"
 
+#include "cluster/cluster_map.h"
 #include "cluster/token_description.h"
 #include "common/keys.h"
 #include "common/map_settings.h"
@@ -50,7 +51,7 @@ Result<> ConfigurationRestorer::restore_keyspaces_and_settings() {
   for (const wire::KeyspaceInfo& keyspace : saved_.keyspaces()) {
     v1::AddKeyspaceRequest request;
     request.set_name(keyspace.name());
-    request.set_volume_count(keyspace.volume_count());
+    request.set_volume_count(get_target_volume_count(keyspace));
     if (keyspace.has_home_site() && std::cmp_less(keyspace.home_site(), saved_.site_names_size())) {
       const std::string& site = saved_.site_names(static_cast<int>(keyspace.home_site()));
       if (has_site(*current, site)) request.set_home_site(site);

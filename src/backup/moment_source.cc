@@ -79,7 +79,10 @@ void add_parts(const RepositoryBase& base, RestoreSource& source) {
     if (partition.has_outcomes() || partition.has_origin() || volume_count == 0 || partition.count() == 0)
       continue;
     source.parts[partition.keyspace()]
-        .emplace_back(make_restore_part(base, index, volume_count, partition.count(), partition.index()))
+        .emplace_back(
+            partition.has_volume_index()
+                ? make_restore_part(base, index, volume_count, volume_count, partition.volume_index())
+                : make_restore_part(base, index, volume_count, partition.count(), partition.index()))
         .set_has_changes(true);
   }
 }
@@ -174,7 +177,7 @@ Result<RestoreSource> open_moment_source(const Repository& repository, std::opti
   add_parts(*timeline->base, source);
   const auto select_group = [parts = source.parts](const std::string& key) {
     const auto found = parts.find(get_keyspace_name(key));
-    return static_cast<uint8_t>(found == parts.end() ? 0 : compute_part_index(found->second.front(), key));
+    return static_cast<uint8_t>(found == parts.end() ? 0 : find_part(found->second, key));
   };
   const auto reader =
       std::make_shared<MomentReader>(repository, *timeline, is_needed, select_group, work_directory);

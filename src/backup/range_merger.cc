@@ -133,7 +133,8 @@ Result<RestoreCounts> RangeMerger::merge_parts(const wire::RestoreTask& task,
   const std::string end_key = KeyRange::from_bounds(task.restore()).end;
   std::stop_source stop;
   std::counting_semaphore<> local_slots(kMaxLocalTaskCount);
-  const auto merge_part = [&](const wire::RestorePart& part) -> Result<RestoreCounts> {
+  const auto merge_part = [&](size_t index) -> Result<RestoreCounts> {
+    const wire::RestorePart& part = parts[index];
     wire::Task remote;
     wire::RestoreTask& part_task = *remote.mutable_restore() = task;
     *part_task.mutable_part() = part;
@@ -141,7 +142,7 @@ Result<RestoreCounts> RangeMerger::merge_parts(const wire::RestoreTask& task,
     RestoreTaskContext context = make_context(reported_count);
     context.stop = stop.get_token();
     const ChangePageReader read_page = [&](const std::string& cursor) {
-      return source_.read_changes(static_cast<uint8_t>(part.index()), cursor, end_key);
+      return source_.read_changes(static_cast<uint8_t>(index), cursor, end_key);
     };
     if (nodes != nullptr) {
       const auto status = nodes->try_run_task(
@@ -161,7 +162,7 @@ Result<RestoreCounts> RangeMerger::merge_parts(const wire::RestoreTask& task,
   Result<RestoreCounts> total;
   const auto run_thread = [&] {
     for (size_t index = next_index++; index < parts.size() && !stop.stop_requested(); index = next_index++) {
-      Result<RestoreCounts> counts = merge_part(parts[index]);
+      Result<RestoreCounts> counts = merge_part(index);
       const std::scoped_lock lock(mutex_);
       if (stop.stop_requested()) return;
       if (counts && counts->part_error().empty()) {

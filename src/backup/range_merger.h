@@ -14,7 +14,7 @@ class RangeMerger {
  public:
   using DifferenceObserver = decltype(RestoreTaskContext::observe_difference);
 
-  // `volume_counts` are the cluster's. The progress messages start with `verb`.
+  // `volume_counts` are the cluster's, before any split. The progress messages start with `verb`.
   RangeMerger(BlockingClient& client, CallOptions options, const RestoreSource& source,
               const BackupObserver& observer, const RestoreOptions& restore_options,
               VolumeCounts volume_counts, std::string verb)

@@ -1,5 +1,6 @@
 #include "backup/restore_part.h"
 
+#include <bit>
 #include <future>
 #include <numeric>
 
@@ -17,8 +18,33 @@ wire::RestorePart make_restore_part(const RepositoryBase& base, int partition, u
   return part;
 }
 
-uint32_t compute_part_index(const wire::RestorePart& part, std::string_view key) {
-  return get_volume_index(key, part.volume_count()) % part.count();
+size_t find_part(std::span<const wire::RestorePart> parts, std::string_view key) {
+  const uint64_t hash = compute_placement_hash(key);
+  const auto has_key = [&](const wire::RestorePart& part) {
+    return hash % part.volume_count() % part.count() == part.index();
+  };
+  return std::ranges::find_if(parts, has_key) - parts.begin();
+}
+
+// A scan deals the initial volumes to its partitions, and then one later volume to each partition that is
+// left.
+void describe_split_partitions(const v1::ListRestoresResponse& listing, RepositoryBase& base) {
+  for (RepositoryBase::Partition& partition : *base.mutable_partitions()) {
+    const auto keyspace = std::ranges::find(listing.keyspaces(), partition.keyspace(),
+                                            &v1::ListRestoresResponse::Keyspace::name);
+    if (keyspace == listing.keyspaces().end() || keyspace->split_indexes().empty()) continue;
+    const uint32_t initial_count = keyspace->initial_volume_count();
+    partition.set_volume_count(initial_count);
+    const int split_count = static_cast<int>(partition.count()) - static_cast<int>(initial_count);
+    if (split_count <= 0 || split_count > keyspace->split_indexes_size()) continue;
+    const int split = static_cast<int>(partition.index()) - static_cast<int>(initial_count);
+    partition.set_volume_index(split < 0 ? partition.index() : keyspace->split_indexes(split));
+    for (const uint32_t child : std::span(keyspace->split_indexes().data(), split_count)) {
+      const uint32_t parent_count = initial_count * std::bit_floor(child / initial_count);
+      if (partition.volume_index() == child || partition.volume_index() == child - parent_count)
+        partition.set_volume_count(2 * parent_count);
+    }
+  }
 }
 
 std::optional<ScanPartition> find_scan_partition(const wire::RestorePart& part, uint32_t volume_count) {

@@ -3,6 +3,8 @@
 // A part is the share of a keyspace that one partition of a base holds. A restore reads its parts in
 // parallel.
 
+#include <span>
+
 #include "backup/record_history.h"
 
 namespace twinstore {
@@ -10,8 +12,10 @@ namespace twinstore {
 // The partition of `base` at `partition` holds the keys whose volume index, modulo `count`, is `index`.
 wire::RestorePart make_restore_part(const RepositoryBase& base, int partition, uint32_t volume_count,
                                     uint32_t count, uint32_t index);
-// The `index` of the part that holds `key`, among those of the keyspace of `part`.
-uint32_t compute_part_index(const wire::RestorePart& part, std::string_view key);
+// The index of the first of `parts` that holds `key`, or their count.
+size_t find_part(std::span<const wire::RestorePart> parts, std::string_view key);
+// Records which keys the partitions of a new `base` have in the keyspaces that were split.
+void describe_split_partitions(const v1::ListRestoresResponse& listing, RepositoryBase& base);
 
 // The keys whose volume index in the cluster, modulo `count`, is `index`.
 struct ScanPartition {
@@ -19,8 +23,8 @@ struct ScanPartition {
   uint32_t index = 0;
 };
 
-// The smallest partition of a scan of `volume_count` volumes that has all keys of `part`. Empty if `part` can
-// have none.
+// The smallest partition of a scan of `volume_count` initial volumes that has all keys of `part`. Empty if
+// `part` can have none.
 std::optional<ScanPartition> find_scan_partition(const wire::RestorePart& part, uint32_t volume_count);
 
 // Returns the page of the part's changes at a cursor.

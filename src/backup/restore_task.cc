@@ -72,7 +72,7 @@ class RestoreTaskRun {
   }
 
   [[nodiscard]] bool is_in_part(const std::string& key) const {
-    return !task_.has_part() || compute_part_index(task_.part(), key) == task_.part().index();
+    return !task_.has_part() || find_part({&task_.part(), 1}, key) == 0;
   }
 
   Result<> start_keyspace(std::string_view name) {

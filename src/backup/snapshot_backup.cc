@@ -20,6 +20,23 @@ namespace fs = std::filesystem;
 // A run fails once it has lost this many snapshots.
 constexpr int kMaxSnapshotCount = 5;
 
+// A restore can read in parallel only those partitions of a snapshot that consist of initial volumes.
+Result<v1::ScanRequest> limit_partition_count(BlockingClient& client, CallOptions options,
+                                              v1::ScanRequest range) {
+  return client.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options)
+      .map([&](const v1::ListRestoresResponse& listing) {
+        uint32_t initial_count = 0;
+        bool has_splits = false;
+        for (const v1::ListRestoresResponse::Keyspace& keyspace : listing.keyspaces()) {
+          if (!KeyRange::from_bounds(range).overlaps_keyspace(keyspace.name())) continue;
+          initial_count += keyspace.initial_volume_count();
+          has_splits |= !keyspace.split_indexes().empty();
+        }
+        if (has_splits) range.set_partition_count(std::min(range.partition_count(), initial_count));
+        return range;
+      });
+}
+
 // Opens the snapshots of a new backup: that of the records, and then one of each keyspace's outcomes.
 Result<RepositoryBase> open_snapshots(BlockingClient& client, CallOptions options,
                                       const v1::ScanRequest& range, wire::BackupManifest& manifest,
@@ -40,7 +57,7 @@ Result<RepositoryBase> open_snapshots(BlockingClient& client, CallOptions option
           return response.snapshot_version();
         });
   };
-  const Result<uint64_t> version = open_snapshot(range);
+  const Result<uint64_t> version = limit_partition_count(client, options, range).and_then(open_snapshot);
   if (!version) return tl::unexpected(version.error());
   const bool has_volumes = !base.partitions().empty();
   manifest.set_snapshot_micros(has_volumes ? *version
@@ -53,6 +70,7 @@ Result<RepositoryBase> open_snapshots(BlockingClient& client, CallOptions option
     wire::BackupManifest::Keyspace& keyspace = *manifest.add_keyspaces();
     keyspace.set_name(listed.name());
     keyspace.set_volume_count(listed.volume_count());
+    keyspace.set_initial_volume_count(listed.initial_volume_count());
     if (!has_volumes || !KeyRange::from_bounds(range).overlaps_keyspace(keyspace.name())) continue;
     v1::ScanRequest request;
     request.set_outcome_keyspace(keyspace.name());
@@ -182,18 +200,21 @@ Result<> check_location(const Repository& repository, const std::string& cluster
   return {};
 }
 
-// A scan numbers its volumes in the order of the manifest's keyspaces, and deals them to its partitions.
+// A scan numbers the initial volumes in the order of the manifest's keyspaces, and deals them to its
+// partitions.
 void add_parts(const wire::BackupManifest& manifest, const RepositoryBase& base, RestoreSource& source) {
   const auto count = static_cast<uint32_t>(
       std::ranges::count(base.partitions(), false, &RepositoryBase::Partition::has_outcomes));
   uint32_t first_volume = 0;
   for (const wire::BackupManifest::Keyspace& keyspace : manifest.keyspaces()) {
     if (!KeyRange::from_bounds(manifest.scan()).overlaps_keyspace(keyspace.name())) continue;
+    const uint32_t volume_count =
+        keyspace.initial_volume_count() != 0 ? keyspace.initial_volume_count() : keyspace.volume_count();
     for (uint32_t index = 0; index < count; ++index) {
       source.parts[keyspace.name()].push_back(make_restore_part(
-          base, static_cast<int>((first_volume + index) % count), keyspace.volume_count(), count, index));
+          base, static_cast<int>((first_volume + index) % count), volume_count, count, index));
     }
-    first_volume += keyspace.volume_count();
+    first_volume += volume_count;
   }
 }
 

@@ -46,7 +46,15 @@ v1::ListRestoresResponse list_restores(const ClusterMap& map) {
   for (const wire::KeyspaceInfo& keyspace : settings.keyspaces()) {
     v1::ListRestoresResponse::Keyspace& entry = *response.add_keyspaces();
     entry.set_name(keyspace.name());
-    entry.set_volume_count(map.list_keyspace_volumes(keyspace).size());
+    const std::vector<VolumeId> volumes = map.list_keyspace_volumes(keyspace);
+    entry.set_volume_count(volumes.size());
+    entry.set_initial_volume_count(keyspace.volume_count());
+    constexpr size_t kMaxListedSplitCount = 256;
+    for (size_t index = keyspace.volume_count();
+         index < std::min(volumes.size(), keyspace.volume_count() + kMaxListedSplitCount); ++index) {
+      entry.add_split_indexes(map.get_splits().get_root(volumes[index]) - keyspace.first_volume() +
+                              (keyspace.volume_count() * map.get_splits().get_bits(volumes[index])));
+    }
   }
   return response;
 }

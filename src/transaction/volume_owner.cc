@@ -36,7 +36,8 @@ void VolumeOwner::replay_if_ready() {
 }
 
 bool VolumeOwner::can_be_split() const {
-  return is_open_ && context_.state.get_format2_attempts().get_prepares().empty();
+  return is_open_ && !direct_committer_.is_loading() &&
+         context_.state.get_format2_attempts().get_prepares().empty();
 }
 
 bool VolumeOwner::handle_message(NodeId sender, wire::PeerMessage& message) {

@@ -90,6 +90,30 @@ class NodeTaskTest(NodeTaskTestCase):
         for secret in (key, base64.b64encode(bytes.fromhex(key)).decode(), token, SECRET_ACCESS_KEY):
             self.assertFalse(any(secret in text for text in texts))
 
+    def test_split_keyspace_is_restored_in_parts(self):
+        self.run_command("keyspace add grown --volumes 3")
+        self.import_rows("grown/")
+        self.run_command("keyspace split grown --volumes 12")
+
+        def count_volumes() -> int:
+            keyspaces = json.loads(self.run_program("sh", "-c", "twinstore status --json || true"))["keyspaces"]
+            return next(keyspace["volumeCount"] for keyspace in keyspaces if keyspace["name"] == "grown")
+
+        wait_until(lambda: count_volumes() == 12, "the keyspace is split")
+        follower = self.start_follower(f"{self.root}/grown-moment grown/ --name grown")
+        self.wait_for_backup(f"{self.root}/grown-moment")
+        version = self.client.commit([Put(f"grown/{n:05}", "new") for n in range(0, 4000, 40)]).version
+        self.wait_for_backup(f"{self.root}/grown-moment", version)
+        self.stop_follower(follower)
+        self.run_with_notices(f"create {self.root}/grown-snapshot grown/")
+        expected = self.scan_values("grown/")
+        for name, option, part_count in (("grown-moment", f"--at {version}", 8), ("grown-snapshot", "", 3)):
+            self.client.commit([Delete(key) for key in sorted(expected)[::30]] + [Put("grown/extra", "bad")])
+            output = self.run_with_notices(f"restore {self.root}/{name} {option} --existing replace")
+            self.assertNotIn("one pass", output)
+            self.assertEqual(self.scan_values("grown/"), expected)
+            self.assertEqual(sum(self.count_finished_tasks("restore", self.root / name)), 2 * part_count)
+
     def test_nodes_restore_a_moment_into_other_volume_counts(self):
         location = self.root / "moment"
         self.run_command("keyspace add moment --volumes 12")

@@ -1,4 +1,4 @@
-// Bulk loads, which commit in their volume's log alone, and the rules B1 to B3 of docs/guarantees.md.
+// Bulk loads, which commit in their volume's log alone, and the rules B1 to B3 and S8 of docs/guarantees.md.
 
 #include "tests/sim/commit_log_test.h"
 
@@ -107,6 +107,29 @@ TEST_F(DirectCommitTest, DuplicateOfARefusedRequestNeverRuns) {
     run_for(200ms);
     EXPECT_EQ(get_scenario().get(kKey).value().version(), 0);
   }
+}
+
+// S8
+TEST_F(DirectCommitTest, VolumeIsNotSplitBeforeItsDirectCommitsHaveCommitted) {
+  const ClusterMap& map = get_cluster().get_map();
+  const auto count_volumes = [&] { return map.list_keyspace_volumes(*map.find_keyspace("north")).size(); };
+  const NodeId node = find_coordinator();
+  begin_load();
+  v1::SplitKeyspaceRequest split;
+  split.set_name("north");
+  split.set_volume_count(2);
+  Client& client = get_cluster().add_client(kSouth, get_cluster().list_nodes(kSouth));
+  ASSERT_TRUE(get_scenario().wait_for_call<v1::ChangeResponse>(
+      [&](auto done) { client.call_admin<v1::ChangeResponse>("SplitKeyspace", split, {}, done); }));
+  // The load continues, through the commit logs.
+  int batch_count = 0;
+  for (; count_volumes() == 1; ++batch_count) {
+    ASSERT_LT(batch_count, 2000);
+    const std::string name = fmt::format("north/batch{}", batch_count);
+    ASSERT_TRUE(is_committed(wait_for_commit(start_commit(make_bulk_insert(name, name), node))));
+    run_for(10ms);
+  }
+  EXPECT_GT(batch_count, 5);
 }
 
 // B3. The parameter is whether the load is still in progress when the owner's site and the other disks fail.

@@ -151,6 +151,8 @@ void DirectCommitter::handle_request(NodeId sender, wire::ForwardedCommit& reque
                 {ErrorCode::kUnknown,
                  fmt::format("the request reached volume {} late; resend the same request", owner_.volume)}));
   }
+  // The two volumes of a split may keep different uncommitted entries (S8).
+  if (owner_.node.map.is_split_pending(owner_.volume)) return record_result(id, {});
   if (calls_.size() >= kMaxCallCount) return record_result(id, make_busy_result(owner_.volume));
   (calls_[id] = std::make_unique<Call>(*this, id, request))->tick(owner_.node.runtime.now());
   log_load_state(true);

@@ -20,7 +20,9 @@ class DirectCommitter {
   void handle_request(NodeId sender, wire::ForwardedCommit& request);
   void tick(Time now);
   // Whether a direct commit is in progress, or may begin without a further command.
-  [[nodiscard]] bool is_loading() const { return has_logged_load_ || owner_.state.is_loading(); }
+  [[nodiscard]] bool is_loading() const {
+    return has_logged_load_ || owner_.state.is_loading() || !calls_.empty();
+  }
 
  private:
   class Call;
