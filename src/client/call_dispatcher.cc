@@ -211,11 +211,7 @@ Endpoint* CallDispatcher::select_additional_endpoint(Call& call) {
   if (!call.request.is_hedged || !is_counter || now - live_attempt->start_time < hedge_delay) return nullptr;
   // After a busy reply the delay is probably a backlog, in which a second copy would displace another call.
   if (now < overload_end_times_[get_priority_index(call.priority)]) return nullptr;
-  Endpoint* endpoint = endpoints_.select_endpoint(live_attempt->endpoint, is_unusable);
-  if (endpoint == nullptr) return nullptr;
-  if (!call.has_free_hedge && !take_retry_token()) return nullptr;
-  call.has_free_hedge = false;
-  return endpoint;
+  return endpoints_.select_endpoint(live_attempt->endpoint, is_unusable);
 }
 
 CallThrottle* CallDispatcher::find_throttle(const Call& call, const Endpoint& endpoint) {
@@ -346,8 +342,7 @@ void CallDispatcher::plan_retry(Call& call, Endpoint& endpoint, const Error& err
     if (call.ambiguous_error && !call.request.is_read_only) return;
     if (call.next_attempt_time > call.send_deadline)
       call.next_attempt_time = std::max(call.next_attempt_time, call.deadline);
-    // While another attempt is in flight, the next one is a hedge, which pays for itself. A throttle bounds
-    // the retries that pass through it.
+    // A throttle bounds the retries that pass through it, and the rules for hedges those beside an attempt.
     if (!is_throttled && call.attempts_in_flight.empty() && call.next_attempt_time < call.deadline &&
         !take_retry_token()) {
       call.next_attempt_time = call.deadline;
@@ -356,7 +351,6 @@ void CallDispatcher::plan_retry(Call& call, Endpoint& endpoint, const Error& err
     // Failover is never charged to the budget; the backoff bounds its rate.
     call.preferred = nullptr;
     call.avoided = &endpoint;
-    call.has_free_hedge = call.has_free_hedge || is_transient;
     if (call.failure_count > 1) delay_retry(backoff);
     refresh_routes(kMaxRoutesAgeAfterFailure, &endpoint);
   } else {
@@ -368,7 +362,8 @@ void CallDispatcher::fail_call(Call& call) {
   Error error = std::move(call.last_error);
   // The last attempt had only the rest of the timeout, so its failure must not hide why the others failed.
   const bool should_name_refusals = is_transient(error);
-  if (should_name_refusals && call.request.is_read_only && call.busy_error) error = *call.busy_error;
+  const bool may_report_busy = call.request.is_read_only || error.code == ErrorCode::kUnavailable;
+  if (should_name_refusals && may_report_busy && call.busy_error) error = *call.busy_error;
   if (call.ambiguous_error && !call.request.is_read_only) {
     const std::string later_error = is_outcome_unknown(error) ? "" : "; then " + error.message;
     error = {call.ambiguous_error->code,

@@ -70,7 +70,6 @@ class CallDispatcher {
     Time next_attempt_time{};
     // When an attempt last transferred part of a large body.
     std::optional<Time> progress_time;
-    bool has_free_hedge = true;
     bool is_background = false;
     Error last_error;
     // The latest failure after which the request may have been applied.
@@ -122,7 +121,7 @@ class CallDispatcher {
   double retry_tokens_;
   // By priority.
   std::array<LatencyEstimate, kWorkClassCount> latency_estimates_;
-  // Until then no hedge is free, because a node has just said that it is busy.
+  // Until then no hedge is sent, because a node has just said that it is busy.
   std::array<Time, kWorkClassCount> overload_end_times_;
   std::optional<Time> routes_request_time_;
   bool is_refreshing_routes_ = false;

@@ -74,7 +74,8 @@ void Client::scan(const v1::ScanRequest& request, CallOptions options, Completio
   // Any node can serve a page, but the one that served the previous page is fastest. The prefix, as a
   // routing key, selects the same node each time.
   CallRequest call = make_record_call("Scan", request, request.prefix());
-  call.is_hedged = false;
+  // A search of one volume, as inside a transaction, is as short as a Get.
+  call.is_hedged = request.single_page() && is_tagged_prefix(request.prefix());
   dispatcher_->start_call(std::move(call), options, decode_response(std::move(done)));
 }
 

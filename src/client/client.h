@@ -27,8 +27,8 @@ struct ClientOptions {
   // only a few calls can turn it off to avoid fetching the routes.
   bool route_to_owners = true;
   // The retry budget: each call adds `retry_ratio` tokens, up to `max_retry_tokens`. A retry after a busy
-  // reply costs one, as does a repeated resend to a live node. Failover costs nothing, nor does
-  // the resend of a write whose outcome is unknown.
+  // reply costs one, unless a throttle bounds it. Failover and hedges cost nothing, nor does the resend of a
+  // write whose outcome is unknown.
   double retry_ratio = 0.1;
   double max_retry_tokens = 20;
   // A node that answers GetStatus or ListEvents with is_map_unconfirmed may be isolated. If this is set, the

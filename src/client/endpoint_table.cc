@@ -19,7 +19,7 @@ constexpr Duration kProbeTimeout = 1s;
 }  // namespace
 
 EndpointTable::EndpointTable(Runtime& runtime, HttpClient& http_client, const ClientConfig& config)
-    : runtime_(runtime), http_client_(http_client), config_(config) {
+    : runtime_(runtime), http_client_(http_client), config_(config), affinity_site_(config.home_site) {
   for (const auto& [site, urls] : config.sites) {
     for (const std::string& url : urls) add_endpoint(url, site);
   }
@@ -41,11 +41,16 @@ void EndpointTable::update_routes(const v1::GetRoutesResponse& routes) {
     nodes.push_back(config_.sites.contains(node.site()) ? &add_endpoint(node.url(), node.site()) : nullptr);
   }
   owners_.clear();
+  // The search ends at the home site, and so finds nothing if there is none.
+  std::string_view owning_site;
   for (const auto& keyspace : routes.keyspaces()) {
     for (const int index : keyspace.owners()) {
-      owners_[keyspace.name()].push_back(static_cast<size_t>(index) < nodes.size() ? nodes[index] : nullptr);
+      Endpoint* owner = static_cast<size_t>(index) < nodes.size() ? nodes[index] : nullptr;
+      owners_[keyspace.name()].push_back(owner);
+      if (owner != nullptr && owning_site != config_.home_site) owning_site = owner->site;
     }
   }
+  affinity_site_ = owning_site.empty() ? config_.home_site : owning_site;
 }
 
 Endpoint* EndpointTable::find_owner(std::string_view key) const {
@@ -57,11 +62,11 @@ Endpoint* EndpointTable::find_owner(std::string_view key) const {
 Endpoint* EndpointTable::find_affine_endpoint(uint32_t affinity) {
   std::vector<Endpoint*> candidates;
   for (Endpoint& endpoint : endpoints_) {
-    if (config_.home_site.empty() || endpoint.site == config_.home_site) candidates.push_back(&endpoint);
+    if (affinity_site_.empty() || endpoint.site == affinity_site_) candidates.push_back(&endpoint);
   }
   for (size_t offset = 0; offset < candidates.size(); ++offset) {
     Endpoint* endpoint = candidates[(affinity + offset) % candidates.size()];
-    if (!endpoint->is_suspect) return endpoint;
+    if (!endpoint->is_suspect && !endpoint->is_slow) return endpoint;
     probe_if_silent(*endpoint);
   }
   return nullptr;
@@ -109,6 +114,8 @@ void EndpointTable::probe_if_silent(Endpoint& endpoint) {
                       const Duration latency = std::min(runtime_.now() - start, 2 * kMinProbeDelay);
                       mean_probe_latency_ += (latency - mean_probe_latency_) / 8;
                       record_reply(endpoint);
+                      // A slow node fails the probe.
+                      endpoint.is_slow = false;
                     }));
   runtime_.schedule(std::clamp(4 * mean_probe_latency_, kMinProbeDelay, kProbeTimeout),
                     lifetime_.bind([&endpoint, start] {

@@ -36,8 +36,9 @@ class EndpointTable {
   void update_routes(const v1::GetRoutesResponse& routes);
   // Returns null if the owner is not known.
   [[nodiscard]] Endpoint* find_owner(std::string_view key) const;
-  // Maps `affinity` to an endpoint of the home site, or of any site if there is none. Returns null if all of
-  // those are suspect.
+  // Maps `affinity` to an endpoint of the home site, or of any site if there is none. A home site that owns
+  // no volume has failed or is cut off, so the other site replaces it. Returns null if all of those are
+  // suspect or slow.
   Endpoint* find_affine_endpoint(uint32_t affinity);
 
   // Returns an endpoint for which `is_excluded` is false, or null. It prefers, in this order, one that is
@@ -59,6 +60,8 @@ class EndpointTable {
   Runtime& runtime_;
   HttpClient& http_client_;
   const ClientConfig& config_;
+  // Empty without a home site.
+  std::string affinity_site_;
   std::deque<Endpoint> endpoints_;
   Endpoint* last_responder_ = nullptr;
   uint64_t revision_ = 0;

@@ -19,6 +19,7 @@ struct FakeNode {
   Duration latency = 1ms;
   std::optional<Error> error;
   bool is_overloaded = false;
+  bool is_slow = false;
 };
 
 // Two sites of 24 nodes. North's third node owns every key.
@@ -61,6 +62,8 @@ class ClientTest : public testing::Test, public HttpClient {
       response =
           node.error ? make_error_response(*node.error) : HttpResponse{.body = build_body(http_request)};
     if (is_call && node.is_overloaded) response->headers.emplace_back(kOverloadedHeader, "true");
+    if (node.is_slow) response->headers.emplace_back(kSlowNodeHeader, "true");
+    if (node.is_slow && http_request.target == kHealthPath) response->status = 503;
     if (node.is_refusing_connections) {
       response = make_error(ErrorCode::kUnavailable, "connection refused");
     } else if (node.is_silent || latency > timeout) {
@@ -192,6 +195,24 @@ TEST_F(ClientTest, FailoverSkipsRemovedNodesThatOnceReplied) {
   set_both_sites({.is_silent = true});
   EXPECT_TRUE(commit());
   EXPECT_LT(last_latency, 1s);
+}
+
+TEST_F(ClientTest, AffineCallsAvoidASlowNodeAndAHomeSiteWithoutVolumes) {
+  const auto find_affine_node = [&] {
+    client->commit(request, {.node_affinity = 5}, [](const auto& result) { EXPECT_TRUE(result); });
+    runtime.advance_time(3s);
+    return calls.back().first;
+  };
+  nodes["https://north-5"].is_slow = true;
+  EXPECT_EQ(find_affine_node(), "https://north-5");
+  EXPECT_EQ(find_affine_node(), "https://north-6");
+  nodes["https://north-5"].is_slow = false;
+  find_affine_node();
+  EXPECT_EQ(find_affine_node(), "https://north-5");
+  routes.set_revision(2);
+  routes.mutable_keyspaces(0)->set_owners(0, 30);
+  find_affine_node();
+  EXPECT_EQ(find_affine_node(), "https://south-5");
 }
 
 TEST_F(ClientTest, ReturnsToAnOwnerThatRecovers) {
