@@ -43,7 +43,7 @@ def aggregate_twinstore(dispatcher: Dispatcher) -> tuple[float, int, int]:
     start_time = time.monotonic()
     request: dict[str, object] = {"aggregate": True}
     while True:
-        page = dispatcher.call_method("RecordService/Scan", request, 30, is_read_only=True)
+        page = dispatcher.call_method("RecordService/Scan", request, 30)
         if not page["nextPageToken"]:
             return time.monotonic() - start_time, int(page["totals"]["recordCount"]), int(page["totals"]["sum"])
         request["pageToken"] = page["nextPageToken"]

@@ -35,7 +35,7 @@ def run_searches(arguments: argparse.Namespace) -> list[tuple[str, float]]:
             surname = SURNAMES[int(len(SURNAMES) * random.random() ** 3)]
             request = {"prefix": make_prefix(surname, not arguments.untagged), "limit": 20}
             try:
-                page = dispatcher.call_method("RecordService/Scan", request, 3, is_read_only=True)
+                page = dispatcher.call_method("RecordService/Scan", request, 3)
                 result = "ok" if len(page["records"]) == 20 else "wrong"
             except TwinstoreError as error:
                 result = error.code

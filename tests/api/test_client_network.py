@@ -15,8 +15,10 @@ from collections.abc import Callable
 from unittest import mock
 from urllib.parse import urlsplit
 
+from client_patches import delay_resends, rank_urls_in_order
 from lab_test_case import LabTestCase
 from twinstore import Client, ClientConfig, Put, TwinstoreError, connection_pool
+from twinstore.transport import Request
 
 SO_ATTACH_FILTER = 26
 BPF_RET = 6
@@ -68,7 +70,7 @@ class ClientNetworkTest(LabTestCase):
             return [self.port]
 
         self.mock_name_server(list_ports)
-        self.enterContext(mock.patch("twinstore.dispatcher.MIN_HEDGE_DELAY_SECONDS", 60))
+        self.enterContext(delay_resends(60))
         # Each call needs a new connection.
         self.enterContext(mock.patch.object(connection_pool, "MAX_IDLE_CONNECTIONS_PER_NODE", 0))
         client = self.create_client("https://first.test", "https://second.test")
@@ -112,36 +114,21 @@ class ClientNetworkTest(LabTestCase):
         urls = [f"https://127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
         urls.insert(live_index, self.config.sites["north"][0])
         sites = {"south": urls[:24], "north": urls[24:]}
-        with mock.patch("random.randrange", return_value=0):
+        with rank_urls_in_order():
             return self.enterContext(Client(dataclasses.replace(self.config, sites=sites, home_site="south")))
 
     def test_first_call_succeeds_although_most_urls_are_silent(self) -> None:
         self.assertEqual(self.create_client_with_silent_urls().get(["north/absent"], timeout=30)[0].version, 0)
 
     def test_failover_to_the_url_that_answers_needs_no_retry_token(self) -> None:
-        self.enterContext(mock.patch("twinstore.dispatcher.MAX_RETRY_TOKENS", 0))
-        # Without probes, the third attempt would select index 1.
-        for live_index in (47, 1):
-            client = self.create_client_with_silent_urls(live_index)
-            self.assertEqual(client.get(["north/absent"], timeout=30)[0].version, 0)
-
-    def test_attempts_on_established_connections_fail_over_to_the_url_that_answers(self) -> None:
-        send_request = connection_pool.ConnectionPool.send_request
-        # Index 7 is `is_connecting`. It stays clear, as for a reused connection to a paused node.
-        self.enterContext(
-            mock.patch.object(
-                connection_pool.ConnectionPool,
-                "send_request",
-                lambda *arguments: send_request(*arguments[:7], threading.Event(), *arguments[8:]),
-            )
-        )
-        for token_count, live_index in itertools.product((20, 0), (47, 25)):
-            with mock.patch("twinstore.dispatcher.MAX_RETRY_TOKENS", token_count):
+        # Without probes, the third attempt would select index 1, and the fourth 25.
+        for token_count, live_index in itertools.product((20, 0), (47, 25, 1)):
+            with mock.patch("twinstore.call.MAX_RETRY_TOKENS", token_count):
                 client = self.create_client_with_silent_urls(live_index)
                 self.assertEqual(client.get(["north/absent"], timeout=30)[0].version, 0)
 
     def test_calls_without_a_hedge_find_the_url_that_answers(self) -> None:
-        self.enterContext(mock.patch("twinstore.dispatcher.MIN_HEDGE_DELAY_SECONDS", 60))
+        self.enterContext(mock.patch("twinstore.call.MIN_HEDGE_DELAY_SECONDS", 60))
         client = self.create_client_with_silent_urls()
         for _ in range(12):
             with contextlib.suppress(TwinstoreError):
@@ -157,11 +144,11 @@ class ClientNetworkTest(LabTestCase):
 
     def test_dead_connection_closes_the_idle_ones(self) -> None:
         self.enterContext(mock.patch("twinstore.tls_socket.ACKNOWLEDGEMENT_TIMEOUT_MS", 2000))
-        pool = connection_pool.ConnectionPool(self.config.ca_file, "", lambda _: None)
+        pool = connection_pool.ConnectionPool(self.config.ca_file, "")
         self.addCleanup(pool.close)
         urls = [self.config.sites[site][0] for site in ("north", "south")]
         deadline = time.monotonic() + 30
-        connections = [(url, pool._take_connection(url, deadline, threading.Event(), lambda: True)) for url in urls * 2]
+        connections = [(url, pool._take_connection(url, deadline)) for url in urls * 2]
         for url, connection in connections:
             # This reads the session tickets, which would make the idle connection readable.
             connection.request("GET", "/healthz")
@@ -170,11 +157,11 @@ class ClientNetworkTest(LabTestCase):
             pool._release_connection(url, connection)
         headers = {"Authorization": f"Bearer {self.config.token}", "Content-Type": "application/json"}
         arguments = ("/twinstore.v1.RecordService/GetRoutes", headers, b"{}")
-        with self.assertRaises(TwinstoreError):
-            pool.send_request(urls[0], *arguments, deadline)
+        with self.assertRaises(OSError):
+            pool.send_request(Request(urls[0], *arguments, deadline, print))
         self.assertLess(time.monotonic(), deadline)
         for url in urls:
-            self.assertIn("nodes", pool.send_request(url, *arguments, time.monotonic() + 30))
+            self.assertIn(b"nodes", pool.send_request(Request(url, *arguments, time.monotonic() + 30, print)).body)
 
     def start_slow_proxy(self) -> tuple[str, list[socket.socket]]:
         """Returns its URL, and the connections that it has accepted. A megabyte takes over 4 s."""
@@ -200,7 +187,7 @@ class ClientNetworkTest(LabTestCase):
         return f"https://127.0.0.1:{listener.getsockname()[1]}", connections
 
     def test_transfer_in_progress_is_not_hedged(self) -> None:
-        self.enterContext(mock.patch("twinstore.dispatcher.MIN_HEDGE_DELAY_SECONDS", 4))
+        self.enterContext(delay_resends(4))
         url, connections = self.start_slow_proxy()
         photo = os.urandom(1_000_000)
         self.create_client(url, url, timeout=60).commit([Put("north/photo", photo)])

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from lab_test_case import REPOSITORY, LabTestCase
 from twinstore import Client, ClientConfig, Put
-from twinstore.dispatcher import DISCOVERY_INTERVAL_SECONDS
+from twinstore.node_table import DISCOVERY_INTERVAL_SECONDS
 
 TYPESCRIPT_READER = f"""
 const module = await import("{REPOSITORY}/clients/typescript/dist/src/index.js");

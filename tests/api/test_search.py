@@ -27,7 +27,7 @@ class SearchTest(LabTestCase):
         dispatcher = Dispatcher(self.config, None)
         self.addCleanup(dispatcher.pool.close)
         for _ in range(300):
-            page = dispatcher.call_method("RecordService/Scan", request, 30, is_read_only=True)
+            page = dispatcher.call_method("RecordService/Scan", request, 30)
             self.assertEqual([record["key"] for record in page["records"]], keys[:20])
         self.assertEqual(len(self.run_command("scan state/surname/SMITH --limit 20").splitlines()), 20)
         self.run_command("backup create first-pages")

@@ -1,9 +1,11 @@
 """The Twinstore client. See docs/clients.md."""
 
 from .client import Client
-from .dispatcher import ClientConfig, Priority
+from .config import ClientConfig, Priority
 from .errors import TwinstoreError
-from .records import Add, Change, ChangePage, CommitResult, Delete, Mutation, Page, Put, Record, Value
+from .records import Add, Change, ChangePage, CommitResult, Delete, Mutation, Page, Put, Record, Totals, Value
+from .scans import Snapshot
+from .transaction import Transaction
 
 __all__ = [
     "Add",
@@ -18,6 +20,9 @@ __all__ = [
     "Priority",
     "Put",
     "Record",
+    "Snapshot",
+    "Totals",
+    "Transaction",
     "TwinstoreError",
     "Value",
 ]

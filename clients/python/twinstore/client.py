@@ -1,17 +1,15 @@
 """The record and admin calls."""
 
 import contextlib
-import itertools
-import os
-import random
-import sys
+import copy
 import threading
 import time
 import uuid
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from typing import Self
 
-from .dispatcher import ClientConfig, Dispatcher, Priority
+from .config import ClientConfig, Priority
+from .dispatcher import Dispatcher
 from .errors import TwinstoreError
 from .records import (
     ChangePage,
@@ -20,27 +18,22 @@ from .records import (
     Mutation,
     Page,
     Record,
+    Totals,
     TransactionName,
-    check_mutations,
     decode_change_page,
     decode_commit_result,
     decode_record,
     encode_commit_request,
+    encode_conditions,
 )
+from .scans import MAX_PAGE_PAUSE_SECONDS, Snapshot, compute_totals, encode_range, iterate_records
+from .transaction import Transaction
+from .transaction_run import TransactionRun
 from .type_check import check_argument_types
 
-# The server releases a snapshot after this long without a page.
-MAX_PAGE_PAUSE_SECONDS = 60
 RELEASE_TIMEOUT_SECONDS = 1
 CHANGE_POLL_SECONDS = 0.5
 MAX_CHANGE_TIMEOUT_SECONDS = 600
-
-
-def is_content_error(error: Exception) -> bool:
-    """Whether a request could not be encoded, or the server refused its content. It applied nothing."""
-    if isinstance(error, TwinstoreError):
-        return error.code in ("invalid_argument", "permission_denied")
-    return isinstance(error, TypeError | UnicodeEncodeError)
 
 
 @contextlib.contextmanager
@@ -59,9 +52,12 @@ class Client:
     A failed call raises TwinstoreError, whose `is_outcome_unknown` says whether it may have been applied.
     """
 
-    def __init__(self, config: ClientConfig, *, priority: Priority | None = None, timeout: float = 3) -> None:
+    def __init__(
+        self, config: ClientConfig, *, priority: Priority | None = None, timeout: float = 3, actor: str = ""
+    ) -> None:
         self._dispatcher = Dispatcher(config, priority)
         self._timeout = timeout
+        self._actor = actor
 
     def __enter__(self) -> Self:
         return self
@@ -71,6 +67,12 @@ class Client:
 
     def close(self) -> None:
         self._dispatcher.pool.close()
+
+    def with_actor(self, actor: str) -> Self:
+        """Returns a client whose calls name this person or program. It shares all connections, and needs no close."""
+        client = copy.copy(self)
+        client._actor = actor
+        return client
 
     def get(self, keys: Iterable[str], *, timeout: float | None = None) -> list[Record]:
         """Returns one record per key, in order."""
@@ -97,7 +99,7 @@ class Client:
         name = TransactionName(transaction_id or uuid.uuid4().hex, outcome_key or "")
         if not transaction_id and not outcome_key:
             name = TransactionName(name.transaction_id, first_key, uses_keyspace_names=True)
-        request = encode_commit_request(name, attempt, conditions or {}, mutations)
+        request = encode_commit_request(name, attempt, encode_conditions(conditions or {}), mutations)
         with name_errors(name.transaction_id, name.outcome_key or "".join(first_key.partition("/")[:2])):
             return decode_commit_result(self._call_record_method("Commit", request, timeout))
 
@@ -134,35 +136,41 @@ class Client:
         Closing or dropping the generator early releases the snapshot. At report priority, a page over 5 minutes old
         raises "failed_precondition" without `allow_stale_pages`.
         """
-        request: JsonObject = {"prefix": prefix, "startKey": start_key, "endKey": end_key, "limit": page_size}
-        request["allowStalePages"] = allow_stale_pages
-        try:
-            while True:
-                process_id = os.getpid()
-                page = self._scan_page(request)
-                request = request | {"pageToken": page["nextPageToken"]}
-                yield from map(decode_record, page["records"])
-                if not request["pageToken"]:
-                    return
-        except GeneratorExit:
-            # A forked child also closes its copy of the generator, while the parent goes on.
-            if request["pageToken"] and process_id == os.getpid() and not sys.is_finalizing():
-                # The garbage collector may close the generator while this thread holds the dispatcher's lock.
-                thread = threading.Thread(target=self._release_scan, args=(request,), daemon=True)
-                thread.start()
-                thread.join(RELEASE_TIMEOUT_SECONDS)
-            raise
+        request = encode_range(prefix, start_key, end_key) | {"limit": page_size, "allowStalePages": allow_stale_pages}
+        return iterate_records(self._scan_page, lambda last: self._release_scan(last), request)
+
+    def aggregate(
+        self, prefix: str = "", *, start_key: str = "", end_key: str = "", allow_stale_pages: bool = False
+    ) -> Totals:
+        """Counts and sums the records of one snapshot on the nodes."""
+        request = encode_range(prefix, start_key, end_key) | {"allowStalePages": allow_stale_pages}
+        return compute_totals(self._scan_page, request)
+
+    def open_snapshot(self, prefixes: Iterable[str], *, allow_stale_pages: bool = False) -> Snapshot:
+        """Returns one state of `prefixes` for several scans and aggregates. Each prefix starts with "KEYSPACE/"."""
+        request = {"snapshotPrefixes": list(prefixes), "allowStalePages": allow_stale_pages}
+        if not request["snapshotPrefixes"]:
+            raise TwinstoreError("invalid_argument", "prefixes is empty")
+        opened = self._scan_page(request)
+        return Snapshot(self._scan_page, self._release_scan, opened["snapshotToken"], int(opened["snapshotVersion"]))
 
     def search(self, prefix: str = "", *, start_key: str = "", end_key: str = "", limit: int = 20) -> Page:
         """Returns one page, and keeps no snapshot. To go on, pass its `next_start_key` as `start_key`."""
-        request = {"prefix": prefix, "startKey": start_key, "endKey": end_key, "limit": limit, "singlePage": True}
+        request = encode_range(prefix, start_key, end_key) | {"limit": limit, "singlePage": True}
         page = self._call_record_method("Scan", request)
         return Page([decode_record(record) for record in page["records"]], page["nextStartKey"])
 
     def _release_scan(self, request: JsonObject) -> None:
         """If this fails, the snapshot expires by itself."""
-        with contextlib.suppress(TwinstoreError):
-            self._call_record_method("Scan", request | {"releaseSnapshot": True}, RELEASE_TIMEOUT_SECONDS)
+
+        def send_release() -> None:
+            with contextlib.suppress(TwinstoreError):
+                self._call_record_method("Scan", request | {"releaseSnapshot": True}, RELEASE_TIMEOUT_SECONDS)
+
+        # The garbage collector may close a scan while this thread holds the dispatcher's lock.
+        thread = threading.Thread(target=send_release, daemon=True)
+        thread.start()
+        thread.join(RELEASE_TIMEOUT_SECONDS)
 
     def _scan_page(self, request: JsonObject) -> JsonObject:
         """Retries a busy page after the first while the snapshot lasts, because a new scan would add more load."""
@@ -205,109 +213,35 @@ class Client:
 
     def run_transaction(
         self,
-        keys: Iterable[str],
-        build_mutations: Callable[[list[Record]], Sequence[Mutation]],
+        keys: Callable[[Transaction], object] | Iterable[str],
+        build_mutations: Callable[[list[Record]], Sequence[Mutation]] | None = None,
         *,
         transaction_id: str | None = None,
         outcome_key: str | None = None,
     ) -> CommitResult:
-        """Reads `keys`, commits `build_mutations(records)` if none has changed, and otherwise starts again.
+        """Runs a function, commits its writes if nothing that it read has changed, and otherwise runs it again.
 
-        `build_mutations` must have no side effects. Its exception is raised only if its records are consistent;
-        mutations that are invalid, or that the token may not write, count as one. The client's timeout covers all
-        attempts.
+        `run_transaction(function)` passes it a Transaction, and the result's `value` is what it returned.
+        `run_transaction(keys, build_mutations)` passes it the records of `keys`, and it returns the mutations.
 
-        `outcome_key` is by default the first of `keys`. If an earlier run with it and `transaction_id` committed, a
-        run with the same mutations returns that commit, and one with others or an exception raises "already_exists".
+        The function must have no side effects. Its exception is raised only if its records are consistent; mutations
+        that are invalid, or that the token may not write, count as one. The client's timeout covers all runs.
+
+        If an earlier call with `transaction_id` and `outcome_key` committed, one with the same mutations returns that
+        commit, and one with others or an exception raises "already_exists". In the first form an id needs an
+        `outcome_key`; in the second, that is by default the first of `keys`.
         """
-        keys = list(keys)
-        first_key = keys[0] if keys else ""
-        name = TransactionName(
-            transaction_id or uuid.uuid4().hex, outcome_key or first_key, uses_keyspace_names=not outcome_key
-        )
-        with name_errors(name.transaction_id, name.outcome_key):
-            return self._run_attempts(name, keys, build_mutations, is_id_generated=not transaction_id)
-
-    def _run_attempts(
-        self,
-        name: TransactionName,
-        keys: list[str],
-        build_mutations: Callable[[list[Record]], Sequence[Mutation]],
-        *,
-        is_id_generated: bool,
-    ) -> CommitResult:
-        deadline = time.monotonic() + self._timeout
-        # A node looks for the commits of an older release's helpers only from attempt 1 on.
-        attempt = 1
-        for read_count in itertools.count(1):
-            records = [decode_record(record) for record in self._read_until("Get", {"keys": keys}, deadline)["records"]]
-            conditions = {record.key: record.version for record in records}
-            request = None
-            try:
-                mutations = list(build_mutations(records))
-                check_mutations(mutations, "mutations")
-                request = encode_commit_request(name, attempt, conditions, mutations)
-                result = decode_commit_result(self._call_record_method("Commit", request, deadline - time.monotonic()))
-            except Exception as error:
-                if request and not is_content_error(error):
-                    raise
-                if not is_id_generated:
-                    self._check_uncommitted(name, deadline)
-                # A Get of several keys is no snapshot, so the error counts only if their versions hold together.
-                validation = encode_commit_request(name, attempt, conditions, [])
-                if len(keys) <= 1 or decode_commit_result(self._read_until("Commit", validation, deadline)):
-                    raise
-            else:
-                if result.is_committed:
-                    return result
-                if result.is_aborted:
-                    raise TwinstoreError(
-                        "aborted", f"transaction {name.transaction_id!r} was aborted, and can never commit"
-                    )
-                attempt = max(attempt, result.next_attempt)
-            time.sleep(random.uniform(0, 0.001 * 2 ** min(read_count, 7)))
-            if time.monotonic() >= deadline:
-                break
-        raise TwinstoreError("aborted", f"a condition failed in each of {read_count} attempts")
-
-    def _check_uncommitted(self, name: TransactionName, deadline: float) -> None:
-        """A function may fail on an earlier run's own write, and its caller must not take that for a refusal."""
-        try:
-            result = decode_commit_result(self._read_until("GetTransaction", name.encode_fields(), deadline))
-        except TwinstoreError as error:
-            # A stored failed add, or a name that no commit can have.
-            if error.code == "invalid_argument":
-                return
-            raise
-        if result.is_committed:
-            raise TwinstoreError(
-                "already_exists", f"transaction {name.transaction_id!r} has committed at version {result.version}"
-            )
-
-    def _read_until(self, method: str, request: JsonObject, deadline: float) -> JsonObject:
-        """A failed read applies nothing, whatever its code."""
-        try:
-            return self._call_record_method(method, request, deadline - time.monotonic())
-        except TwinstoreError as error:
-            if error.is_outcome_unknown:
-                raise TwinstoreError("unavailable", error.message) from error
-            raise
+        run = TransactionRun(self._call_record_method, self._timeout, transaction_id or "", outcome_key or "")
+        if callable(keys) and not build_mutations:
+            return run.run_function(keys)
+        if callable(keys) or not build_mutations:
+            raise TypeError("expected a function alone, or keys and build_mutations")
+        return run.run_builder(list(keys), build_mutations)
 
     def call_admin(self, method: str, request: JsonObject | None = None) -> JsonObject:
         """Calls an AdminService method, such as "GetStatus", with its JSON messages."""
-        is_read_only = method.startswith(("Get", "List"))
-        return self._dispatcher.call_method(
-            f"AdminService/{method}",
-            request or {},
-            self._timeout,
-            is_read_only=is_read_only,
-            is_idempotent=is_read_only,
-        )
+        return dict(self._dispatcher.call_method(f"AdminService/{method}", request or {}, self._timeout, self._actor))
 
     def _call_record_method(self, method: str, request: JsonObject, timeout: float | None = None) -> JsonObject:
-        return self._dispatcher.call_method(
-            f"RecordService/{method}",
-            request,
-            self._timeout if timeout is None else timeout,
-            is_read_only=not (request.get("mutations") or request.get("abortIfAbsent")),
-        )
+        timeout = self._timeout if timeout is None else timeout
+        return self._dispatcher.call_method(f"RecordService/{method}", request, timeout, self._actor)

@@ -1,41 +1,28 @@
-"""Single Connect requests over pooled HTTPS connections."""
+"""The Transport of a real client: single requests over pooled HTTPS connections."""
 
+import contextlib
 import http.client
-import json
 import math
 import select
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from typing import cast
 from urllib.parse import urlsplit
 
 from .dialer import DIALER, Host
-from .errors import AMBIGUOUS_CODES, TwinstoreError
 from .process_local import ProcessLocal
-from .records import JsonObject
 from .tls_socket import TlsSocket, create_context, start_tls
+from .transport import Request, Response
+from .worker_pool import WORKER_POOL
 
 MAX_IDLE_CONNECTIONS_PER_NODE = 16
 # A shorter timeout is no evidence of a dead connection.
 MIN_SILENCE_SECONDS = 0.1
 # A fork often follows the constructor, and getaddrinfo() takes locks of the C library when it starts.
 PREFETCH_TIMEOUT_SECONDS = 0.25
-
-
-def decode_response(response: http.client.HTTPResponse, body: bytes) -> JsonObject:
-    document: JsonObject = json.loads(body)
-    if response.status == 200:
-        return document
-    # Only a node sends this header. A refusal without it may come from a proxy that forwarded the request.
-    if document["code"] not in AMBIGUOUS_CODES and response.getheader("Twinstore-Not-Applied") != "true":
-        raise TwinstoreError("unknown", f"{document['code']}: {document.get('message', '')}")
-    seconds = response.getheader("Retry-After", "")
-    milliseconds = response.getheader("Twinstore-Retry-After-Ms", "")
-    delay = int(milliseconds) / 1000 if milliseconds.isdigit() else int(seconds) if seconds.isdigit() else 0
-    raise TwinstoreError(document["code"], document.get("message", ""), delay)
 
 
 def parse_host(url: str) -> Host:
@@ -53,15 +40,9 @@ class IdleConnections:
 
 
 class ConnectionPool:
-    """Thread-safe. Calls `on_slow_node` with the URL of a node whose response says that it is slow.
+    """Thread-safe. Each request has its own thread, so a silent node delays no other. It resolves `urls` at once."""
 
-    It resolves the names in `urls` at once.
-    """
-
-    def __init__(
-        self, ca_file: str, crl_file: str, on_slow_node: Callable[[str], None], urls: Iterable[str] = ()
-    ) -> None:
-        self._on_slow_node = on_slow_node
+    def __init__(self, ca_file: str, crl_file: str, urls: Iterable[str] = ()) -> None:
         self._context = create_context(ca_file, crl_file)
         self._hosts = [parse_host(url) for url in urls]
         self._idle = ProcessLocal(IdleConnections)
@@ -80,35 +61,50 @@ class ConnectionPool:
                 while connections and connections[0][1] < released_before:
                     connections.pop(0)[0].close()
 
-    def send_request(
-        self,
-        url: str,
-        path: str,
-        headers: dict[str, str],
-        body: bytes,
-        deadline: float,
-        on_progress: Callable[[], None] = lambda: None,
-        is_connecting: threading.Event | None = None,
-        may_send: Callable[[], bool] = lambda: True,
-    ) -> JsonObject:
-        """Raises TwinstoreError; its code is "unavailable" if no connection could be made.
+    def read_clock(self) -> float:
+        return time.monotonic()
 
-        It calls `on_progress` while the request or the response is being transferred. If `is_connecting` is set at
-        any time after `deadline`, the request is never sent. Nor is it if `may_send` returns false after a handshake.
-        """
+    def start_probes(self, urls: Collection[str], deadline: float, on_answer: Callable[[str], None]) -> None:
+        hosts = {url: parse_host(url) for url in urls}
+
+        def run_probes() -> None:
+            for host in DIALER.probe_hosts(set(hosts.values()), deadline):
+                for url in [url for url in hosts if hosts[url] == host]:
+                    on_answer(url)
+
+        # The process cannot start another thread.
+        with contextlib.suppress(RuntimeError):
+            WORKER_POOL.get_value().start_task(run_probes)
+
+    def start_request(self, request: Request) -> None:
+        def run_request() -> None:
+            result: Response | OSError
+            try:
+                result = self.send_request(request)
+            except Exception as error:
+                result = error if isinstance(error, OSError) else OSError(repr(error))
+            request.on_result(result)
+
         try:
-            connection = self._take_connection(url, deadline, is_connecting or threading.Event(), may_send)
-        except OSError as error:
-            raise TwinstoreError("unavailable", f"{url}: {error}") from error
+            WORKER_POOL.get_value().start_task(run_request)
+        except RuntimeError as error:
+            request.on_result(OSError(str(error)))
+
+    def send_request(self, request: Request) -> Response:
+        url = request.url
+        connection = self._take_connection(url, request.deadline)
+        if not request.may_send():
+            self._release_connection(url, connection)
+            raise TimeoutError("the connection came too late")
         start_time = time.monotonic()
-        timeout = max(deadline - start_time, 0.001)
+        headers = {**request.headers, "Connect-Timeout-Ms": str(max(int(1000 * (request.deadline - start_time)), 1))}
         try:
             tls_socket = cast(TlsSocket, connection.sock)
-            tls_socket.deadline, tls_socket.on_progress = deadline, on_progress
-            connection.request("POST", path, body, {**headers, "Connect-Timeout-Ms": str(int(timeout * 1000))})
+            tls_socket.deadline, tls_socket.on_progress = request.deadline, request.on_progress
+            connection.request("GET" if request.body is None else "POST", request.path, request.body, headers)
             response = connection.getresponse()
-            response_body = response.read()
-        except (OSError, http.client.HTTPException) as error:
+            body = response.read()
+        except Exception as error:
             connection.close()
             # A node that lost power resets each old connection only when it is used. A firewall that lost its state
             # drops the packets of old connections to every node. `ssl` can report the kernel's timeout as an EOF.
@@ -116,18 +112,13 @@ class ConnectionPool:
                 self._close_idle_connections(start_time)
             elif not isinstance(error, TimeoutError):
                 self._close_idle_connections(start_time, url)
-            raise TwinstoreError("unknown", f"{url}: {error}") from error
+            raise
+        # An idle connection must not keep the call, and so its request and reply, alive.
+        tls_socket.on_progress = lambda: None
         self._release_connection(url, connection)
-        if response.getheader("Twinstore-Slow-Node"):
-            self._on_slow_node(url)
-        try:
-            return decode_response(response, response_body)
-        except (ValueError, KeyError, TypeError) as error:
-            raise TwinstoreError("unknown", f"{url}: HTTP status {response.status} without a Connect body") from error
+        return Response(response.status, {name.lower(): value for name, value in response.getheaders()}, body)
 
-    def _take_connection(
-        self, url: str, deadline: float, is_connecting: threading.Event, may_send: Callable[[], bool]
-    ) -> http.client.HTTPSConnection:
+    def _take_connection(self, url: str, deadline: float) -> http.client.HTTPSConnection:
         idle = self._idle.get_value()
         with idle.lock:
             while idle.by_url[url]:
@@ -138,15 +129,10 @@ class ConnectionPool:
                 if not poller.poll(0):
                     return connection
                 connection.close()
-        is_connecting.set()
         host = parse_host(url)
         DIALER.prefetch_hosts(other for other in self._hosts if other != host)
         connection = http.client.HTTPSConnection(*host, context=self._context)
         connection.sock = start_tls(self._context, DIALER.connect_host(host, deadline), host[0], deadline)
-        is_connecting.clear()
-        if time.monotonic() >= deadline or not may_send():
-            self._release_connection(url, connection)
-            raise TimeoutError("timed out")
         return connection
 
     def _release_connection(self, url: str, connection: http.client.HTTPSConnection) -> None:

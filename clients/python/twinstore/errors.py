@@ -16,6 +16,10 @@ class TwinstoreError(Exception):
         # After Client.commit or Client.run_transaction: the name with which to repeat, look up or abort it.
         self.transaction_id: str | None = None
         self.outcome_key: str | None = None
+        # The node's Twinstore-Request-Id, which leads to its log lines. Empty if no node replied.
+        self.request_id = ""
+        # With "resource_exhausted": waiting will not help.
+        self.is_disk_full = False
 
     def __reduce__(self) -> tuple[object, ...]:
         """Lets a process pool return the error to its parent."""
@@ -25,6 +29,16 @@ class TwinstoreError(Exception):
     def is_outcome_unknown(self) -> bool:
         """False if the call certainly applied nothing."""
         return self.code in AMBIGUOUS_CODES
+
+    def reword(self, code: str, message: str) -> "TwinstoreError":
+        error = TwinstoreError(code, message)
+        error.__dict__ = self.__dict__ | {"code": code, "message": message}
+        return error
+
+
+def convert_read_error(error: TwinstoreError) -> TwinstoreError:
+    """A failed read applies nothing, whatever its code."""
+    return error.reword("unavailable", error.message) if error.is_outcome_unknown else error
 
 
 def combine_errors(errors: list[TwinstoreError], *, is_read_only: bool) -> TwinstoreError:
@@ -40,7 +54,8 @@ def combine_errors(errors: list[TwinstoreError], *, is_read_only: bool) -> Twins
         causes = dict.fromkeys(failure.message for failure in errors if not failure.is_outcome_unknown)
         causes.pop(error.message, None)
         suffix = "".join(f"; an earlier attempt failed: {cause}" for cause in list(causes)[:MAX_EARLIER_CAUSE_COUNT])
-        error = TwinstoreError(error.code, error.message + suffix, error.retry_after_seconds) if suffix else error
+        error = error.reword(error.code, error.message + suffix)
     if not is_read_only and not error.is_outcome_unknown and any(failure.is_outcome_unknown for failure in errors):
-        return TwinstoreError("unknown", f"an earlier attempt may have been applied; then {error}")
+        error = error.reword("unknown", f"an earlier attempt may have been applied; then {error}")
+    error.request_id = error.request_id or next((other.request_id for other in errors[::-1] if other.request_id), "")
     return error

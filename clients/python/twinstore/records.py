@@ -2,7 +2,7 @@
 
 import base64
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from .type_check import build_checker
@@ -26,6 +26,15 @@ class Page:
 
     records: list[Record]
     next_start_key: str
+
+
+@dataclass(frozen=True)
+class Totals:
+    """`sum` covers the `integer_count` records that hold an integer, and may exceed 64 bits."""
+
+    record_count: int
+    integer_count: int
+    sum: int
 
 
 @dataclass(frozen=True)
@@ -65,6 +74,10 @@ class CommitResult:
     next_attempt: int = 0
     # Client.abort_transaction has ended it, so it can never commit.
     is_aborted: bool = False
+    # What the function of Client.run_transaction returned.
+    value: Any = field(default=None, compare=False)
+    # The node's Twinstore-Request-Id, which leads to its log lines.
+    request_id: str = field(default="", compare=False)
 
     def __bool__(self) -> bool:
         return self.is_committed
@@ -78,6 +91,8 @@ class Change:
     commit_version: int
     transaction_id: str
     delta: int | None
+    token_name: str = ""
+    actor: str = ""
 
 
 @dataclass(frozen=True)
@@ -120,13 +135,17 @@ class TransactionName:
         return {"transactionId": self.transaction_id, "outcomeKey": self.outcome_key}
 
 
+def encode_conditions(versions: Mapping[str, int]) -> list[JsonObject]:
+    return [{"key": key, "version": str(version)} for key, version in versions.items()]
+
+
 def encode_commit_request(
-    name: TransactionName, attempt: int, conditions: Mapping[str, int], mutations: Sequence[Mutation]
+    name: TransactionName, attempt: int, conditions: list[JsonObject], mutations: Sequence[Mutation]
 ) -> JsonObject:
     return name.encode_fields() | {
         "usesKeyspaceNames": name.uses_keyspace_names,
         "attempt": attempt,
-        "conditions": [{"key": key, "version": str(version)} for key, version in conditions.items()],
+        "conditions": conditions,
         "mutations": [encode_mutation(mutation) for mutation in mutations],
     }
 
@@ -150,12 +169,14 @@ def decode_commit_result(response: JsonObject) -> CommitResult:
         results={result["key"]: int(result["value"]) for result in response["results"]},
         next_attempt=response.get("nextAttempt", 0),
         is_aborted=response["outcome"] == "OUTCOME_ABORTED",
+        request_id=getattr(response, "request_id", ""),
     )
 
 
 def decode_change(change: JsonObject) -> Change:
     delta = int(change["delta"]) if "delta" in change else None
-    return Change(decode_record(change["record"]), int(change["commitVersion"]), change["transactionId"], delta)
+    record, author = decode_record(change["record"]), (change.get("tokenName", ""), change.get("actor", ""))
+    return Change(record, int(change["commitVersion"]), change["transactionId"], delta, *author)
 
 
 def decode_change_page(response: JsonObject) -> ChangePage:

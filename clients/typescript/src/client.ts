@@ -1,15 +1,6 @@
-import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import {
-  create,
-  type DescMessage,
-  type DescMethodUnary,
-  fromBinary,
-  type MessageInitShape,
-  type MessageShape,
-  toBinary,
-} from "@bufbuild/protobuf";
+import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 
 import { checkClientConfig, type ClientConfig } from "./config.js";
@@ -18,71 +9,66 @@ import { createRefusal, getRetryAfterMs, isOutcomeUnknown, nameErrors, type Tran
 import {
   CommitRequestSchema,
   type CommitResponse,
-  type MutationSchema,
-  Outcome,
   type ReadChangesResponse,
   type Record,
   RecordService,
   ScanRequestSchema,
   type ScanResponse,
+  type Totals,
 } from "./generated/twinstore/v1/record_pb.js";
+import { computeTotals, iterateRecords, readPage, type ScanRange, Snapshot } from "./scans.js";
+import { type MutationBuilder, type TransactionFunction, TransactionRun } from "./transaction-run.js";
 import {
   buildArrayChecker,
   buildChoiceChecker,
   buildObjectChecker,
+  checkBoolean,
   checkFunction,
   checkMessage,
   checkNumber,
   checkString,
 } from "./type-check.js";
 
-/** The server releases a snapshot after this long without a page. */
-const MAX_PAGE_PAUSE_MS = 60_000;
 const CHANGE_POLL_MS = 500;
 const MAX_CHANGE_TIMEOUT_MS = 600_000;
-const RELEASE_TIMEOUT_MS = 1000;
 
 export interface ClientOptions {
   /** By default the token's highest. */
   priority?: "counter" | "batch" | "report";
   /** Covers all attempts of a call; by default 3000. */
   timeoutMs?: number;
+  /** The person or program behind the token, which changes and the read log record. */
+  actor?: string;
 }
-
-type Mutations = MessageInitShape<typeof MutationSchema>[];
-type MutationBuilder = (records: Record[]) => Mutations | Promise<Mutations>;
 
 const checkClientOptions = buildObjectChecker({
   priority: buildChoiceChecker(["counter", "batch", "report"]),
   timeoutMs: checkNumber,
+  actor: checkString,
 });
-
-/** Whether a request could not be encoded, or the server refused its content. It applied nothing. */
-function isContentError(error: unknown): boolean {
-  // The dispatcher throws only ConnectError, so any other error is the encoder's.
-  if (!(error instanceof ConnectError)) return true;
-  return [Code.InvalidArgument, Code.PermissionDenied].includes(error.code) && !isOutcomeUnknown(error);
-}
-
-/** A failed read applies nothing, whatever its code. */
-function throwReadError(error: unknown): never {
-  throw isOutcomeUnknown(error) ? createRefusal(ConnectError.from(error).rawMessage, Code.Unavailable) : error;
-}
 
 /** Each call fails over and retries until its timeout. It throws a ConnectError; see isOutcomeUnknown. */
 export class Client {
   private readonly dispatcher: Dispatcher;
   private readonly timeoutMs: number;
+  private readonly actor: string;
 
   constructor(config: ClientConfig, options: ClientOptions = {}) {
     checkClientConfig(config, "config");
     checkClientOptions(options, "options");
     this.dispatcher = new Dispatcher(config, options.priority);
     this.timeoutMs = options.timeoutMs ?? 3000;
+    this.actor = options.actor ?? "";
   }
 
   close(): void {
     this.dispatcher.close();
+  }
+
+  /** Returns a client whose calls name this person or program. It shares all connections, and needs no close. */
+  withActor(actor: string): Client {
+    checkString(actor, "actor");
+    return Object.create(this, { actor: { value: actor } }) as Client;
   }
 
   /** Returns one record per key, in order. An absent record has version 0. */
@@ -115,51 +101,31 @@ export class Client {
    * Yields the records of one snapshot in key order, and fetches pages of `range.limit` as needed. Leaving the loop
    * early releases the snapshot. It starts at `range.pageToken`, which may be a partition token.
    */
-  scan(range: MessageInitShape<typeof ScanRequestSchema>): AsyncGenerator<Record> {
+  scan(range: ScanRange): AsyncGenerator<Record> {
     checkMessage(ScanRequestSchema, range, "range");
     // The caller may change `range` before the first page, or between pages.
-    return this.scanRecords({ ...range });
+    return iterateRecords(this, { ...range });
   }
 
-  private async *scanRecords(range: MessageInitShape<typeof ScanRequestSchema>): AsyncGenerator<Record> {
-    if (range.partitionCount) {
-      throw createRefusal("partitionCount returns tokens, not records; request them with callMethod", Code.InvalidArgument);
-    }
-    let pageToken = range.pageToken ?? "";
-    do {
-      const page = await this.scanPage({ ...range, pageToken });
-      pageToken = page.nextPageToken;
-      let isAbandoned = pageToken !== "";
-      try {
-        yield* page.records;
-        isAbandoned = false;
-      } finally {
-        // If this fails, the snapshot expires by itself.
-        const request = { ...range, pageToken, releaseSnapshot: true };
-        if (isAbandoned) await this.callMethod(RecordService.method.scan, request, RELEASE_TIMEOUT_MS).catch(() => {});
-      }
-    } while (pageToken !== "");
+  /** Counts and sums the records of one snapshot on the nodes. `sum` is an exact decimal, for BigInt(). */
+  async aggregate(range: ScanRange): Promise<Totals> {
+    checkMessage(ScanRequestSchema, range, "range");
+    return await computeTotals(this, range);
+  }
+
+  /** Returns one state of `prefixes` for several scans and aggregates. Each prefix starts with "KEYSPACE/". */
+  async openSnapshot(prefixes: string[], options: { allowStalePages?: boolean } = {}): Promise<Snapshot> {
+    buildArrayChecker(checkString)(prefixes, "prefixes");
+    buildObjectChecker({ allowStalePages: checkBoolean })(options, "options");
+    if (prefixes.length === 0) throw createRefusal("prefixes is empty", Code.InvalidArgument);
+    const opened = await readPage(this, { ...options, snapshotPrefixes: prefixes });
+    return new Snapshot(this, opened.snapshotToken, opened.snapshotVersion);
   }
 
   /** Returns one page, by default of 20 records, and keeps no snapshot. To go on, pass its nextStartKey as startKey. */
-  async search(range: MessageInitShape<typeof ScanRequestSchema>): Promise<ScanResponse> {
+  async search(range: ScanRange): Promise<ScanResponse> {
     checkMessage(ScanRequestSchema, range, "range");
     return await this.callMethod(RecordService.method.scan, { ...range, limit: range.limit || 20, singlePage: true });
-  }
-
-  /** Retries a busy page after the first while the snapshot lasts, because a new scan would add more load. */
-  private async scanPage(request: MessageInitShape<typeof ScanRequestSchema>): Promise<ScanResponse> {
-    const deadline = performance.now() + (request.pageToken ? MAX_PAGE_PAUSE_MS : 0);
-    for (;;) {
-      try {
-        return await this.callMethod(RecordService.method.scan, request);
-      } catch (error) {
-        if (!(error instanceof ConnectError) || error.code !== Code.ResourceExhausted) throw error;
-        const delayMs = Math.max(getRetryAfterMs(error), 100);
-        if (performance.now() + delayMs > deadline) throw error;
-        await sleep(delayMs);
-      }
-    }
   }
 
   /** Returns the page of the change feed after `token`. Without a token, it starts a feed now. */
@@ -197,70 +163,28 @@ export class Client {
   }
 
   /**
-   * Reads `keys`, commits `buildMutations(records)` if none has changed, and otherwise starts again.
-   * `buildMutations` must have no side effects. Its exception is thrown only if its records are consistent; mutations
-   * that are invalid, or that the token may not write, count as one. The client's timeout covers all attempts.
+   * Runs `run`, commits its writes if nothing that it read has changed, and otherwise runs it again. The result's `value`
+   * is what it returned. It must have no side effects. Its exception is thrown only if its records are consistent;
+   * mutations that are invalid, or that the token may not write, count as one. The client's timeout covers all runs.
    *
-   * `transactionId` is by default random, and `outcomeKey` the first of `keys`. If an earlier run with both committed, a
-   * run with the same mutations returns that commit, and one with others or an exception throws Code.AlreadyExists.
+   * A `transactionId` needs an `outcomeKey`. If an earlier call with both committed, one with the same mutations returns
+   * that commit, and one with others or an exception throws Code.AlreadyExists.
    */
-  async runTransaction(keys: string[], buildMutations: MutationBuilder, transactionId = "", outcomeKey = ""): Promise<CommitResponse> {
-    buildArrayChecker(checkString)(keys, "keys");
-    checkFunction(buildMutations, "buildMutations");
+  runTransaction<Value>(run: TransactionFunction<Value>, name?: Partial<TransactionName>): Promise<CommitResponse & { value: Value }>;
+  /** The same for a function that gets the records of `keys`, and returns mutations. `outcomeKey` is by default the first key. */
+  runTransaction(keys: string[], buildMutations: MutationBuilder, transactionId?: string, outcomeKey?: string): Promise<CommitResponse>;
+  async runTransaction(first: unknown, second: unknown = {}, transactionId = "", outcomeKey = ""): Promise<CommitResponse> {
+    if (typeof first === "function") {
+      buildObjectChecker({ transactionId: checkString, outcomeKey: checkString })(second, "name");
+      const run = new TransactionRun(this, this.timeoutMs, second as Partial<TransactionName>);
+      return await run.runFunction(first as TransactionFunction<unknown>);
+    }
+    buildArrayChecker(checkString)(first, "keys");
+    checkFunction(second, "buildMutations");
     checkString(transactionId, "transactionId");
     checkString(outcomeKey, "outcomeKey");
-    const name = { transactionId: transactionId || randomUUID(), outcomeKey: outcomeKey || (keys[0] ?? "") };
-    const defaults = { isIdGenerated: !transactionId, usesKeyspaceNames: !outcomeKey };
-    return await nameErrors(name, this.runAttempts(name, [...keys], buildMutations, defaults));
-  }
-
-  private async runAttempts(
-    name: TransactionName,
-    keys: string[],
-    buildMutations: MutationBuilder,
-    { isIdGenerated, usesKeyspaceNames }: { isIdGenerated: boolean; usesKeyspaceNames: boolean },
-  ): Promise<CommitResponse> {
-    const deadline = performance.now() + this.timeoutMs;
-    const getRemainingMs = (): number => deadline - performance.now();
-    // A node looks for the commits of an older release's helpers only from attempt 1 on.
-    let attempt = 1;
-    for (let readCount = 1; ; readCount++) {
-      const records = await this.get(keys, getRemainingMs()).catch(throwReadError);
-      const conditions = records.map(({ key, version }) => ({ key, version }));
-      let response: CommitResponse | undefined;
-      let isBuilt = false;
-      try {
-        const result = buildMutations(records);
-        // An array is sent at once, because the function may reuse it for a concurrent run.
-        const mutations = [...(Array.isArray(result) ? result : await result)];
-        isBuilt = true;
-        response = await this.commit({ ...name, usesKeyspaceNames, attempt, conditions, mutations }, getRemainingMs());
-      } catch (error) {
-        if (isBuilt && !isContentError(error)) throw error;
-        if (!isIdGenerated) await this.checkUncommitted(name, getRemainingMs());
-        if (keys.length <= 1) throw error;
-        // A Get of several keys is no snapshot, so the error counts only if their versions hold together.
-        const validation = await this.commit({ conditions }, getRemainingMs()).catch(throwReadError);
-        if (validation.outcome === Outcome.COMMITTED) throw error;
-      }
-      if (response?.outcome === Outcome.COMMITTED) return response;
-      if (response?.outcome === Outcome.ABORTED) {
-        throw createRefusal(`transaction "${name.transactionId}" was aborted, and can never commit`, Code.Aborted);
-      }
-      attempt = Math.max(attempt, response?.nextAttempt ?? 0);
-      await sleep(Math.random() * 2 ** Math.min(readCount, 7));
-      if (getRemainingMs() <= 0) throw createRefusal(`a condition failed in each of ${readCount} attempts`, Code.Aborted);
-    }
-  }
-
-  /** A function may fail on an earlier run's own write, and its caller must not take that for a refusal. */
-  private async checkUncommitted({ transactionId, outcomeKey }: TransactionName, timeoutMs: number): Promise<void> {
-    // Code.InvalidArgument is a stored failed add, or a name that no commit can have.
-    const stored = await this.getTransaction(transactionId, { outcomeKey }, timeoutMs).catch((error: unknown) =>
-      ConnectError.from(error).code === Code.InvalidArgument ? undefined : throwReadError(error),
-    );
-    if (stored?.outcome !== Outcome.COMMITTED) return;
-    throw createRefusal(`transaction "${transactionId}" has committed at version ${stored.version}`, Code.AlreadyExists);
+    const run = new TransactionRun(this, this.timeoutMs, { transactionId, outcomeKey });
+    return await run.runBuilder([...(first as string[])], second as MutationBuilder);
   }
 
   /** Calls any method, such as AdminService.method.getStatus. */
@@ -271,21 +195,6 @@ export class Client {
   ): Promise<MessageShape<Output>> {
     checkMessage(method.input, request, "request");
     checkNumber(timeoutMs, "timeoutMs");
-    // Every attempt sends this copy, because the caller may change `request` or its buffers during the call.
-    const body = toBinary(method.input, create(method.input, request));
-    const message = fromBinary(method.input, body);
-    const isAbort = "abortIfAbsent" in message && message.abortIfAbsent === true;
-    const isReadOnly = /^(Get|List|Read|Scan$)/.test(method.name) && !isAbort;
-    return await this.dispatcher.dispatchCall({
-      send: async (transport, options) => {
-        const response = await transport.unary(method, options.signal, options.timeoutMs, options.headers, message);
-        options.onHeader?.(response.header);
-        return response.message;
-      },
-      timeoutMs,
-      isReadOnly,
-      isIdempotent: isReadOnly || method.parent === RecordService,
-      requestBytes: body.length,
-    });
+    return await this.dispatcher.dispatchCall(this.dispatcher.buildRequest(method, request, timeoutMs, this.actor), method.output);
   }
 }

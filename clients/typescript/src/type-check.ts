@@ -21,8 +21,8 @@ function buildChecker(expected: string, isMatch: (value: unknown) => boolean): C
 export const checkBoolean = buildChecker("a boolean", (value) => typeof value === "boolean");
 export const checkFunction = buildChecker("a function", (value) => typeof value === "function");
 export const checkNumber = buildChecker("a number", (value) => typeof value === "number" && !Number.isNaN(value));
-const checkInteger = buildChecker("an integer", Number.isSafeInteger);
-const checkBigInteger = buildChecker("a bigint", (value) => typeof value === "bigint" || Number.isSafeInteger(value));
+export const checkInteger = buildChecker("an integer", Number.isSafeInteger);
+export const checkBigInteger = buildChecker("a bigint", (value) => typeof value === "bigint" || Number.isSafeInteger(value));
 const checkBytes = buildChecker("a Uint8Array", (value) => value instanceof Uint8Array);
 
 export const checkString: Checker = (value, path) => {
@@ -31,6 +31,12 @@ export const checkString: Checker = (value, path) => {
   if (/\p{Surrogate}/u.test(value)) {
     throw createRefusal(`${path} has a lone surrogate; expected well-formed Unicode`, Code.InvalidArgument);
   }
+};
+
+/** A record's value, as Transaction.put takes it. */
+export const checkValue: Checker = (value, path) => {
+  if (typeof value === "string") checkString(value, path);
+  else if (typeof value !== "bigint" && !(value instanceof Uint8Array)) refuseValue(value, path, "a string, a Uint8Array or a bigint");
 };
 
 export function buildChoiceChecker(choices: unknown[]): Checker {
@@ -50,8 +56,8 @@ function getEntries(value: unknown, path: string): [string, unknown][] {
   return Object.entries(value as object);
 }
 
-export function buildMapChecker(checkValue: Checker): Checker {
-  return (value, path) => getEntries(value, path).forEach(([key, member]) => checkValue(member, `${path}.${key}`));
+export function buildMapChecker(checkMember: Checker): Checker {
+  return (value, path) => getEntries(value, path).forEach(([key, member]) => checkMember(member, `${path}.${key}`));
 }
 
 /** Each property may be absent or undefined. */

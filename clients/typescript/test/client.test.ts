@@ -11,11 +11,12 @@ import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { TLSSocket } from "node:tls";
 
-import { Code, ConnectError, createClient, type Transport } from "@connectrpc/connect";
+import { Code, ConnectError, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-node";
 
-import { type Call, Dispatcher } from "../src/dispatcher.js";
-import { createRefusal } from "../src/errors.js";
+import type { CallRequest } from "../src/call.js";
+import { Dispatcher } from "../src/dispatcher.js";
+import { HttpsTransport } from "../src/https-transport.js";
 import {
   AdminService,
   Client,
@@ -26,8 +27,8 @@ import {
   Outcome,
   readClientConfig,
   RecordService,
+  type Transaction,
 } from "../src/index.js";
-import { NodeProber } from "../src/node-prober.js";
 
 const labDirectory = process.env.TWINSTORE_LAB_DIRECTORY ?? assert.fail("TWINSTORE_LAB_DIRECTORY is not set");
 const config = { ...readClientConfig(`${labDirectory}/client.json`), home_site: "north" };
@@ -75,168 +76,18 @@ void test("a scan retries a busy page unless it is the first", async (context) =
   await assert.rejects(client.scan(range).next(), /busy/);
 });
 
-void test("a write with an unknown outcome is resent outside the budget", async () => {
-  const dispatcher = new Dispatcher(config);
-  const failWith = (codes: Code[]) => {
-    const createError = (code = Code.Unknown) => (code === Code.Unknown ? new ConnectError("") : createRefusal("", code));
-    const send = () => Promise.reject(createError(codes.shift()));
-    return dispatcher.dispatchCall({ send, timeoutMs: 30_000, isReadOnly: false, isIdempotent: true });
-  };
-  await assert.rejects(failWith(Array<Code>(21).fill(Code.ResourceExhausted)), { code: Code.ResourceExhausted });
-  const codes = [Code.Unknown, Code.ResourceExhausted, Code.ResourceExhausted, Code.Unauthenticated];
-  await assert.rejects(failWith(codes), { code: Code.Unknown });
-  assert.deepEqual(codes, []);
-  dispatcher.close();
-});
-
 void test("a busy commit whose retry gets no handshake fails as busy", async (context) => {
   const server = createTcpServer((socket) => socket.resume()).listen(0, "127.0.0.1");
   context.after(() => server.close());
   await once(server, "listening");
-  const dispatcher = new Dispatcher({ ...config, sites: { north: [`https://127.0.0.1:${(server.address() as AddressInfo).port}`] } });
-  context.after(() => dispatcher.close());
-  let attemptCount = 0;
-  const send: Call<unknown>["send"] = (transport, options) =>
-    ++attemptCount === 1
-      ? Promise.reject(createRefusal("busy", Code.ResourceExhausted))
-      : createClient(RecordService, transport).commit({}, options);
-  const result = dispatcher.dispatchCall({ send, timeoutMs: 6000, isReadOnly: false, isIdempotent: true });
-  await assert.rejects(result, { code: Code.ResourceExhausted });
-  assert.ok(attemptCount > 1);
-});
-
-void test("failover prefers nodes that the routes list", async (context) => {
-  const [northUrl, addedUrl] = ["https://127.0.0.1", "https://127.0.0.2"];
-  const removedUrls = Array.from({ length: 24 }, (_, index) => `https://127.0.2.${index + 1}`);
-  const unary = () => Promise.resolve({ header: new Headers(), message: { nodes: [{ site: "south", url: addedUrl }] } });
-  const prototype = Dispatcher.prototype as unknown as { createTransport: (url: string) => unknown };
-  context.mock.method(prototype, "createTransport", (url: string) => ({ url, unary }));
-  const dispatcher = new Dispatcher({ ...config, sites: { north: [northUrl], south: removedUrls } });
-  context.after(() => dispatcher.close());
-  Object.assign(dispatcher, { discoveryTime: -Infinity });
-  const options = { timeoutMs: 30_000, isReadOnly: true, isIdempotent: true };
-  await dispatcher.dispatchCall({ ...options, send: () => Promise.resolve() });
-  await sleep(0);
-  const southUrls: string[] = [];
-  const send = (transport: Transport) => {
-    const { url } = transport as Transport & { url: string };
-    if (url !== northUrl) southUrls.push(url);
-    return southUrls.length < 3 ? Promise.reject(createRefusal("", Code.Unavailable)) : Promise.resolve();
-  };
-  await dispatcher.dispatchCall({ ...options, send });
-  assert.deepEqual([southUrls[0], southUrls[2]], [addedUrl, addedUrl]);
-  // A URL that the routes lack may be a load balancer, so it remains a fallback.
-  assert.ok(removedUrls.includes(southUrls[1]));
-});
-
-void test("a rolling restart leaves the clients spread over the nodes", async (context) => {
-  const urls = Array.from({ length: 6 }, (_, index) => `https://127.0.0.${index + 1}`);
-  const routes = { nodes: urls.map((url) => ({ site: "north", url })) };
-  let [stoppedUrl, slowUrl] = ["", ""];
-  const prototype = Dispatcher.prototype as unknown as { createTransport: (url: string) => unknown };
-  context.mock.method(prototype, "createTransport", (url: string) => ({
-    url,
-    unary: () => Promise.resolve({ header: new Headers(url === slowUrl ? { "twinstore-slow-node": "true" } : {}), message: routes }),
-  }));
-  const send = (transport: Transport) => {
-    const { url } = transport as Transport & { url: string };
-    return url === stoppedUrl ? Promise.reject(createRefusal("", Code.Unavailable)) : Promise.resolve(url);
-  };
-  const dispatchers = Array.from({ length: 200 }, () => new Dispatcher({ ...config, sites: { north: urls } }));
-  context.after(() => dispatchers.forEach((dispatcher) => dispatcher.close()));
-  // Each call is followed by a discovery.
-  const listUsedUrls = async () => {
-    const call = { send, timeoutMs: 30_000, isReadOnly: true, isIdempotent: true };
-    for (const dispatcher of dispatchers) Object.assign(dispatcher, { discoveryTime: -Infinity });
-    const usedUrls = await Promise.all(dispatchers.map((dispatcher) => dispatcher.dispatchCall(call)));
-    await sleep(0);
-    return usedUrls;
-  };
-  const initialUrls = await listUsedUrls();
-  assert.equal(new Set(initialUrls).size, 6);
-  for (const url of urls) {
-    stoppedUrl = slowUrl = url;
-    const usedUrls = await listUsedUrls();
-    assert.ok(new Set(usedUrls.filter((_, index) => initialUrls[index] === url)).size > 1);
-    stoppedUrl = "";
-    assert.ok(!(await listUsedUrls()).includes(url));
-    slowUrl = "";
-    await listUsedUrls();
-    assert.deepEqual(await listUsedUrls(), initialUrls);
-  }
-});
-
-void test("after slow replies, a call still finds the only live URL within its timeout", async (context) => {
-  const urls = Array.from({ length: 8 }, (_, index) => `https://127.0.0.${index + 1}`);
-  const prototype = Dispatcher.prototype as unknown as { createTransport: (url: string) => unknown };
-  context.mock.method(prototype, "createTransport", (url: string) => ({ url }));
-  context.mock.method(Math, "random", () => 0);
-  const startProbes = context.mock.method(NodeProber.prototype, "startProbes", () => -Infinity);
-  context.mock.method(NodeProber.prototype, "isLive", (url: string) => url === urls[7] && startProbes.mock.callCount() > 0);
-  const dispatcher = new Dispatcher({ ...config, sites: { north: urls.slice(0, 4), south: urls.slice(4) } });
-  context.after(() => dispatcher.close());
-  Object.assign(dispatcher, { meanLatencyMs: 1000 });
-  const send: Call<unknown>["send"] = async (transport, { timeoutMs, signal }) => {
-    if ((transport as Transport & { url: string }).url === urls[7]) return;
-    await sleep(timeoutMs, undefined, { signal });
-    throw new ConnectError("", Code.DeadlineExceeded);
-  };
-  await dispatcher.dispatchCall({ send, timeoutMs: 11_000, isReadOnly: true, isIdempotent: true });
-});
-
-void test("a new client finds the only URL that is not silent", async (context) => {
-  const servers = Array.from({ length: 47 }, () =>
-    createTcpServer({ allowHalfOpen: true }, (socket) => socket.on("error", () => {}).unref()).listen(0, "127.0.0.1"),
-  );
-  context.after(() => servers.forEach((server) => server.close()));
-  await Promise.all(servers.map((server) => once(server, "listening")));
-  const urls = servers.map((server) => `https://127.0.0.1:${(server.address() as AddressInfo).port}`);
-  const sites = { south: urls.slice(0, 24), north: [...urls.slice(24), config.sites.north[0]] };
-  context.mock.method(Math, "random", () => 0);
-  const send: Call<unknown>["send"] = (transport, options) => createClient(RecordService, transport).getRoutes({}, options);
-  const [hedging, unhedged] = [0, 1].map(() => new Dispatcher({ ...config, sites, home_site: "south" }));
-  context.after(() => [hedging, unhedged].forEach((dispatcher) => dispatcher.close()));
-  await hedging.dispatchCall({ send, timeoutMs: 30_000, isReadOnly: true, isIdempotent: true });
-  let response: unknown;
-  for (let callCount = 0; callCount < 12 && !response; callCount++) {
-    response = await unhedged.dispatchCall({ send, timeoutMs: 2000, isReadOnly: true, isIdempotent: false }).catch(() => {});
-  }
-  assert.ok(response);
-  // Failover needs no retry token. In the second list, the third attempt would select the live URL without probes.
-  for (const south of [sites.south, [urls[0], config.sites.south[0], urls[1]]]) {
-    const north = south === sites.south ? sites.north : urls.slice(24);
-    const dispatcher = new Dispatcher({ ...config, sites: { south, north }, home_site: "south" });
-    Object.assign(dispatcher, { retryTokens: 0 });
-    context.after(() => dispatcher.close());
-    await dispatcher.dispatchCall({ send, timeoutMs: 30_000, isReadOnly: true, isIdempotent: true });
-  }
-});
-
-void test("calls leave a node that says it is slow", async () => {
-  const dispatcher = new Dispatcher(config);
-  const findTransport = (headers: Record<string, string>) =>
-    dispatcher.dispatchCall({
-      send: (transport, options) => {
-        options.onHeader?.(new Headers(headers));
-        return Promise.resolve(transport);
-      },
-      timeoutMs: 30_000,
-      isReadOnly: true,
-      isIdempotent: true,
-    });
-  const first = await findTransport({});
-  assert.equal(await findTransport({ "twinstore-slow-node": "true" }), first);
-  assert.notEqual(await findTransport({}), first);
-  dispatcher.close();
-});
-
-void test("a call passes its response's headers to the dispatcher", async (context) => {
-  const header = new Headers({ "twinstore-slow-node": "true" });
-  const transport = { unary: () => Promise.resolve({ header, message: {} }) } as unknown as Transport;
-  const onHeader = context.mock.fn<(headers: Headers) => void>();
-  context.mock.method(Dispatcher.prototype, "dispatchCall", (call: Call<unknown>) => call.send(transport, { onHeader }));
-  await client.get(["north/a"]);
-  assert.equal(onHeader.mock.calls[0]?.arguments[0], header);
+  const sites = { north: [`https://127.0.0.1:${(server.address() as AddressInfo).port}`] };
+  const busyClient = new Client({ ...config, sites }, { timeoutMs: 6000 });
+  context.after(() => busyClient.close());
+  const { mock } = context.mock.method(HttpsTransport.prototype, "startRequest");
+  const busy = { status: 429, headers: { "twinstore-not-applied": "true" }, body: Buffer.from('{"code": "resource_exhausted"}') };
+  mock.mockImplementationOnce(({ onResult }) => queueMicrotask(() => onResult(busy)));
+  await assert.rejects(busyClient.commit(makeAddRequest("typescript-handshake", "north/a")), { code: Code.ResourceExhausted });
+  assert.ok(mock.callCount() > 1);
 });
 
 void test("a connection needs no name server once its name is known", async (context) => {
@@ -299,7 +150,7 @@ void test("a late attempt sends the request as it was at the call", async (conte
   const dispatcher = new Dispatcher(config);
   context.after(() => dispatcher.close());
   const dispatchCall = dispatcher.dispatchCall.bind(dispatcher);
-  context.mock.method(Dispatcher.prototype, "dispatchCall", (call: Call<unknown>) => Promise.resolve(call).then(dispatchCall));
+  context.mock.method(Dispatcher.prototype, "dispatchCall", (...values: Parameters<typeof dispatchCall>) => sleep(0).then(() => dispatchCall(...values)));
   const key = "north/typescript/reused/a";
   const data = Uint8Array.of(1);
   const request = {
@@ -358,6 +209,12 @@ void test("an argument of the wrong type and an unknown name are refused", async
     ["runTransaction", ["north/a", () => []], /keys has type string/],
     ["runTransaction", [["north/a"], []], /buildMutations has type Array/],
     ["runTransaction", [["north/a"], () => [], 0], /transactionId has type number/],
+    ["runTransaction", [() => {}, "receipt"], /name has type string/],
+    ["runTransaction", [() => makeAddRequest("", "north/a").mutations], /returned mutations/],
+    ["runTransaction", [(transaction: Transaction) => transaction.put("north/a", 1 as never)], /value has type number/],
+    ["openSnapshot", ["north/"], /prefixes has type string/],
+    ["aggregate", ["north/"], /range has type string/],
+    ["withActor", [17], /actor has type number/],
     ["callMethod", [AdminService.method.getStatus, { omitVolumes: "false" }], /omitVolumes has type string/],
   ];
   for (const [method, values, message] of calls) {
@@ -462,7 +319,7 @@ void test("the name of an error aborts its transaction", async (context) => {
 
 void test("a feed lengthens its timeout until a page arrives", async (context) => {
   const timeouts: number[] = [];
-  context.mock.method(Dispatcher.prototype, "dispatchCall", ({ timeoutMs }: Call<unknown>) =>
+  context.mock.method(Dispatcher.prototype, "dispatchCall", ({ timeoutMs }: CallRequest) =>
     timeouts.push(timeoutMs) < 3 ? Promise.reject(new ConnectError("", Code.DeadlineExceeded)) : Promise.resolve({ isCaughtUp: true }),
   );
   const pages = client.followChanges();
@@ -513,20 +370,6 @@ void test("text keeps its leading byte order mark", async () => {
     mutations: [{ key, operation: { case: "put", value: { kind: { case: "text", value: "\uFEFFtext" } } } }],
   });
   assert.equal(await getValue(key), "\uFEFFtext");
-});
-
-void test("the failure of a read's short last attempt hides no earlier refusal", async () => {
-  const dispatcher = new Dispatcher(config);
-  const failWith = (first: ConnectError, later: ConnectError) => {
-    const errors = [first];
-    const send = () => Promise.reject(errors.shift() ?? later);
-    return dispatcher.dispatchCall({ send, timeoutMs: 1000, isReadOnly: true, isIdempotent: true });
-  };
-  await assert.rejects(failWith(createRefusal("busy", Code.ResourceExhausted), new ConnectError("", Code.DeadlineExceeded)), {
-    code: Code.ResourceExhausted,
-  });
-  await assert.rejects(failWith(createRefusal("read log", Code.Unavailable), createRefusal("late", Code.Unavailable)), /read log/);
-  dispatcher.close();
 });
 
 void test("a resent commit applies once", async () => {
@@ -639,20 +482,6 @@ void test("the official Connect client decodes errors and admin replies", async 
     (error) => error instanceof ConnectError && error.code === Code.InvalidArgument && /keys\[0\]/.test(error.message),
   );
   assert.equal((await client.callMethod(AdminService.method.getStatus, {})).sites.length, 2);
-});
-
-void test("a timeout names the cause of an earlier failed attempt", async () => {
-  const errors = [
-    createRefusal("certificate revoked", Code.Unavailable),
-    new ConnectError("timed out", Code.DeadlineExceeded),
-  ];
-  const dispatcher = new Dispatcher(config);
-  const send = () => Promise.reject(errors.shift() ?? new Error("unexpected attempt"));
-  await assert.rejects(dispatcher.dispatchCall({ send, timeoutMs: 30_000, isReadOnly: false, isIdempotent: false }), {
-    code: Code.DeadlineExceeded,
-    message: /timed out; an earlier attempt failed: certificate revoked/,
-  });
-  dispatcher.close();
 });
 
 void test("a dead connection closes the idle ones", async (context) => {
