@@ -15,11 +15,12 @@ test-packages: packages
 	scripts/install-packages scripts/test-packages.txt
 	command -v npm >/dev/null || echo npm | scripts/install-packages -
 
-# Builds the TypeScript client, and installs the tools that the clients' tests and lints need.
+# Builds the TypeScript and Java clients, and installs the tools that the clients' tests and lints need.
 clients: test-packages
 	$(MAKE) scripts/ruff/node_modules clients/typescript/node_modules web/node_modules
 	npm --prefix clients/typescript run --silent generate
 	npm --prefix clients/typescript run --silent build
+	clients/java/compile
 
 %/node_modules: %/package-lock.json
 	npm --prefix $* ci --no-audit --no-fund

@@ -7,6 +7,7 @@ import ssl
 import tomllib
 import unittest
 
+from client_driver import ClientDriver
 from lab_test_case import REPOSITORY
 from maintenance_test_case import MaintenanceTestCase
 from twinstore import Client, ClientConfig, TwinstoreError
@@ -26,6 +27,9 @@ class RevocationTest(MaintenanceTestCase):
             "await new module.Client(module.readClientConfig('single.json')).get(['north/key']);"
         )
         self.assertIn("revoked", self.run_program("node", "--input-type=module", "--eval", script, exit_code=1))
+        with ClientDriver("java", "lab") as driver:
+            driver.send_command({"op": "open", "config": str(self.directory / "single.json"), "timeout_ms": 10_000})
+            self.assertIn("revoked", driver.send_command({"op": "get", "keys": ["north/key"]})["message"])
 
     def test_revoked_node_is_evicted_until_it_has_the_new_key(self) -> None:
         expected = self.write_records("before")

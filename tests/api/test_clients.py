@@ -1,4 +1,4 @@
-"""The Python and TypeScript clients and the example application, on a lab cluster."""
+"""What is particular to the Python, TypeScript and Java clients, on a lab cluster."""
 
 import dataclasses
 import http.client
@@ -13,6 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
+from client_driver import JAVA_COMMAND
+from client_patches import delay_resends, rank_urls_in_order
 from lab_test_case import REPOSITORY, LabTestCase
 from twinstore import Add, Client, ClientConfig, Delete, Put, TwinstoreError, Value
 from twinstore.connection_pool import ConnectionPool
@@ -42,7 +44,7 @@ class PythonClientTest(LabTestCase):
 
     def test_forked_child_opens_its_own_connection(self) -> None:
         # Without hedges the parent has exactly one connection.
-        self.enterContext(mock.patch("twinstore.dispatcher.MIN_HEDGE_DELAY_SECONDS", 60))
+        self.enterContext(delay_resends(60))
         client = self.enterContext(
             Client(dataclasses.replace(self.config, sites={"north": self.config.sites["north"][:1]}), timeout=30)
         )
@@ -95,22 +97,6 @@ class PythonClientTest(LabTestCase):
         self.assertEqual(raised.exception.code, "unauthenticated")
         self.assertIsNone(self.get_value("north/refused"))
 
-    def test_example_application(self) -> None:
-        command = [
-            sys.executable,
-            str(REPOSITORY / "clients/python/register_vehicle.py"),
-            "--config",
-            "lab/client.json",
-        ]
-        for _ in range(2):
-            self.run_program(*command, "north", "office17", "VIN1", "7ABC123")
-        self.assertIn("another vehicle", self.run_program(*command, "south", "office9", "VIN2", "7ABC123", exit_code=1))
-        self.assertEqual(self.get_value("north/ledger/office17"), 4500)
-        refused_path = self.config_path.with_name("refused.json")
-        refused_path.write_text(self.config_path.read_text().replace(self.config.token, "wrong"))
-        rerun = self.run_program(*command[:-1], refused_path, "north", "office17", "VIN1", "7ABC123", exit_code=1)
-        self.assertIn("an earlier one may have", rerun)
-
 
 class FailoverTest(LabTestCase):
     def test_commits_fail_over_from_a_paused_site(self) -> None:
@@ -133,22 +119,41 @@ class SlowNodeTest(LabTestCase):
         deadline = time.monotonic() + 60
         while "NODES_SLOW" not in subprocess.getoutput(f"twinstore status --config {self.config_path}"):
             self.assertLess(time.monotonic(), deadline)
-        with mock.patch("random.randrange", side_effect=lambda *bounds: len(bounds) - 1):
+        with rank_urls_in_order():
             client = self.enterContext(Client(config, timeout=30))
             send = ConnectionPool.send_request
             with (
                 mock.patch.object(ConnectionPool, "send_request", autospec=True, side_effect=send) as requests,
-                mock.patch("twinstore.dispatcher.MIN_HEDGE_DELAY_SECONDS", 30),
+                delay_resends(30),
             ):
                 for _ in range(20):
                     client.commit([Add("north/sum", 1)])
-        urls = [call.args[1] for call in requests.call_args_list]
+        urls = [call.args[1].url for call in requests.call_args_list]
         self.assertEqual((urls[0], urls[-1]), (slow_url, other_url))
 
 
 class TypeScriptClientTest(LabTestCase):
     def test_node_suite(self) -> None:
         self.run_program("node", REPOSITORY / "clients/typescript/dist/test/client.test.js")
+
+
+class JavaClientTest(LabTestCase):
+    def test_java_suite(self) -> None:
+        self.run_program(*JAVA_COMMAND, "-ea", "twinstore.client.ClientTest", self.config_path)
+
+    def test_examples_of_the_manual(self) -> None:
+        manual = (REPOSITORY / "docs/clients.md").read_text()
+        shutil.copy(self.config_path, self.directory)
+        (self.directory / "node_modules").mkdir()
+        (self.directory / "node_modules/twinstore-client").symlink_to(REPOSITORY / "clients/typescript")
+        for language, command, expected in (
+            ("python", [sys.executable, "example.py"], "north/{c1}/points 2\n"),
+            ("ts", ["node", "example.mjs"], "north/{c2}/license class D\n"),
+            ("java", [*JAVA_COMMAND, "Example.java"], "north/{c3}/license class D\n"),
+        ):
+            with self.subTest(language):
+                (self.directory / command[-1]).write_text(manual.split(f"```{language}\n")[1].partition("```")[0])
+                self.assertEqual(self.run_program(*command), expected)
 
 
 class TypeScriptBuildTest(unittest.TestCase):
