@@ -14,7 +14,7 @@ Why Twinstore is built as it is: the options, their numbers, and what failed. Al
 | Storage | [The disk log](decisions/storage-log.md); [Storage throughput](decisions/storage-throughput.md); [Log writes stay on a thread](decisions/log-writes.md); [An index in each log segment](decisions/segment-index.md); [Damage to a disk's files](decisions/storage-corruption.md); [Where large values lie](decisions/large-values.md); [Writing a large value once](decisions/staged-values.md); [Files per volume and reserved space](decisions/volume-files.md); [One device read per lookup, and hard disks](decisions/lookups.md) |
 | Scans and feeds | [Snapshots for reports](decisions/snapshots.md); [The age of a scan's pages](decisions/snapshot-age.md); [Real-time order within a snapshot](decisions/snapshot-order.md); [Long scans through restarts and link cuts](decisions/long-scans.md); [Change feed and continuous backup](decisions/change-feed.md); [Search by name](decisions/search-by-name.md) |
 | Backups | [Backup, hardware changes and guided recovery](decisions/maintenance.md); [A backup distrusts its store](decisions/backup-store-trust.md); [One format for both kinds of backup](decisions/backup-single-format.md); [Backup and restore on every node](decisions/parallel-restore.md) |
-| Clients and network | [Client failover](decisions/client-failover.md); [Each client ranks the nodes at random, and probes after two silent attempts](decisions/client-node-ranking.md); [Clients check argument types from their declarations](decisions/client-argument-types.md); [How the clients name a transaction](decisions/client-transaction-names.md); [Import speed, and a full site](decisions/import.md); [An imported row is conditional on its version](decisions/import-versions.md); [JSON codec](decisions/json-codec.md); [Peer transport](decisions/network-transport.md); [Static libraries and ThinLTO](decisions/build-flags.md); [Configuration and credentials](decisions/network-configuration.md); [A thread for the data lane](decisions/data-thread.md) |
+| Clients and network | [One retry policy for four clients](decisions/client-retry-policy.md); [Client failover](decisions/client-failover.md); [Each client ranks the nodes at random, and probes after two silent attempts](decisions/client-node-ranking.md); [Clients check argument types from their declarations](decisions/client-argument-types.md); [How the clients name a transaction](decisions/client-transaction-names.md); [Import speed, and a full site](decisions/import.md); [An imported row is conditional on its version](decisions/import-versions.md); [JSON codec](decisions/json-codec.md); [Peer transport](decisions/network-transport.md); [Static libraries and ThinLTO](decisions/build-flags.md); [Configuration and credentials](decisions/network-configuration.md); [A thread for the data lane](decisions/data-thread.md) |
 | Operation | [What status may claim, and from which evidence](decisions/status-evidence.md); [Status says only what it has evidence for](decisions/status-claims.md); [What `/readyz` means](decisions/readiness.md); [Tokens with prefixes, and the read log](decisions/token-limits.md); [Roles for monitoring and backup, and audit records of what was asked](decisions/token-roles.md); [Installing and following the runbooks as a new user](decisions/operability.md); [Rolling upgrades by feature levels](decisions/feature-levels.md); [Who did it, and where load comes from](decisions/request-tracing.md) |
 | Testing | [History checker](decisions/history-checker.md); [The link emulator](decisions/lab.md); [Deterministic and faster tests](decisions/deterministic-tests.md); [A realistic benchmark](decisions/realistic-benchmark.md); [The collapse of the load generator](decisions/generator-collapse.md) |
 

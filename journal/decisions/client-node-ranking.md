@@ -1,6 +1,6 @@
 # Each client ranks the nodes at random, and probes after two silent attempts
 
-Model-written. It concerns the Python and TypeScript clients. The C++ client sends to each key's owner and draws among equals for every call, so it was spread already; a test now says so.
+Model-written. [One retry policy](client-retry-policy.md) has since replaced the probing, and kept the ranking. It concerns the Python and TypeScript clients. The C++ client sends to each key's owner and draws among equals for every call, so it was spread already; a test now says so.
 
 ## Spreading
 

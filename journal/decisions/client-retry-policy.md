@@ -1,0 +1,58 @@
+# One retry policy for four clients
+
+Model-written.
+
+## Problem
+
+The manual described two policies in 16 rows. Python and TypeScript had grown their own rules from about ten bug fixes: a suspect site, a current URL, a cycle of routed URLs, a list of live URLs, and three conditions for a third attempt.
+They hedged in an overload, and TypeScript guessed from an error's text whether a request had been sent. Each client had its own tests, with mocks of its internals, and a Java client would have been a third copy of both.
+
+## The policy
+
+| Option | Result |
+|---|---|
+| Python's rules in C++: hedge after a delay, probe only after two silent attempts | Not built. Without a probe of the first node, "no hedge in an overload" would stop failover just when a site is lost. |
+| C++'s rules everywhere, with `/healthz` probes and routing by key | Not built. A probe would cost each of 3,800 counters a TLS handshake whenever a call takes 100 ms, and routing a connection to every node. |
+| C++'s rules, with an empty TCP connection as the probe, and one preferred node per client | Chosen. |
+| Prefer a node that owns volumes, by the routes | Not built. After a loss of disks, all TLS and JSON work would move to the surviving site too. `/readyz` already tells a cut-off site. |
+| No hedges for scans and batch work, as in C++ | Not adopted outside C++. An empty connection is answered by a cut-off node, and says nothing of a pooled connection that a firewall has dropped. The manual lists this difference. |
+
+Gone are the return to the home site after 5 s, the cap of the hedge delay at half the timeout, the sets of live and slow URLs, TypeScript's handshake timer and download monitor, and C++'s free first hedge.
+Nine rules remain, and six differences. The code did not shrink: each client gained the throttle and an interface to its clock and network.
+
+TypeScript now uses `node:https` instead of Connect's transport, which cannot hold a request back until its connection is ready. That gate is what makes "nothing was applied" exact.
+Java uses `HttpClient.send` on a thread per attempt, because `sendAsync` completes on the common pool, which the callers in a parallel stream block.
+
+## Failover, old against new
+
+Twenty clients of each kind committed five times a second, all at once on one lab of six nodes, on a loaded machine. Three runs each; no call failed.
+
+| Fault | Longest call, s: old Python | New | Old TypeScript | New | Calls over 250 ms from 3 s after the fault, old | New |
+|---|---|---|---|---|---|---|
+| Home site paused | 0.36 to 0.38 | 0.35 to 0.37 | 0.36 to 0.54 | 0.36 to 0.52 | 40 of 1,100 in every run | 0 |
+| Home site loses power | 0.36 to 0.40 | 0.34 to 0.40 | 0.32 to 0.40 | 0.34 to 0.38 | 0 | 0 |
+| One node paused | 0.43 to 0.49 | 0.45 to 0.49 | 0.45 to 0.46 | 0.42 to 0.49 | 0 to 4 | 0 |
+| Link cut, the home site wins | 0.41 to 0.45 | 0.40 to 0.46 | 0.44 to 0.61 | 0.46 to 0.49 | 0 | 0 |
+| Link cut, the home site loses | 0.45 to 0.52 | 0.45 to 0.48 | 0.43 to 0.78 | 0.50 to 0.67 | 0 to 9 | 0 |
+
+The cluster's own failover sets the gap. The gain in the last column is that of returning only to a ready node. In virtual time, the probe leaves a silent node after 261 ms instead of 300, and also after slow replies.
+A Python `get` took 483 to 651 us of CPU before, and 503 to 666 after. Two things are slower by design: a return to the home site takes up to 10 s instead of 5, and the backoff exceeds the former 150 ms once a call is 0.8 s old.
+
+## Conformance
+
+| Option | Result |
+|---|---|
+| Mock HTTPS servers in real time | Not built. A bound of 262 ms cannot be asserted on a loaded machine, and a rolling restart would take minutes. |
+| A scenario interpreter in each language | Not built: four copies of the mock nodes and assertions. |
+| One harness that owns the clock and the network, and a thin driver per client | Chosen. A call is a state machine without timers, so a client runs all scenarios in 4 to 13 s. |
+
+The scenarios found that C++ reported `unavailable` for a busy write whose retry got no connection. They also found that the three new helpers sent an invalid outcome key with their validation.
+Reading for them showed that a C++ transaction did not hedge its scans, and kept to a home site that had lost all volumes. Wrong guesses: the mock first answered busy with status 503, which only C++ noticed, and its bounds on a throttle's attempts counted calls instead of successes.
+
+## Renewing a snapshot
+
+A background timer, as in C++, would hold an abandoned generator's snapshot for an hour, and does not run in Node.js while a loop computes. The iterators therefore renew between records.
+
+## The example application
+
+Twenty threads of one Python process registered 320, 337 and 364 vehicles a second on the default lab, and 304 in a run that lost the home site (`registry.py simulate A 20 100`, ten cores for the lab and the client).
