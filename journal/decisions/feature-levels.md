@@ -49,7 +49,7 @@ The commit is a weak symbol that only the program `twinstore` defines. In the li
 
 | Check | Result |
 |---|---|
-| `test_rolling_upgrade.py`: 33 restarts in three passes and a finalization, at 100 commits and 100 lookups a second, on a busy machine | 5,347 commits; none refused, failed or timed out; the longest gap was 0.08 s. One run. |
+| `test_rolling_upgrade.py`: 33 restarts in three passes and a finalization, at 100 commits and 100 lookups a second, on a busy machine | Three runs of 5,347, 4,754 and 4,735 commits. No request was refused, failed or timed out, and the longest gap of a volume was 0.08 s. |
 | The same with a next release that ignores the level | Fails after the rollback: the feed names the client's address as the token. |
 | F1, F2, F3, the check of a disk's outline and the unknown settings, each removed | A scripted test fails for each. F1 also fails 7 of 10 random seeds; F2 fails none of them. |
 
