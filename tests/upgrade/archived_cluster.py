@@ -47,7 +47,8 @@ class ArchivedCluster(ExitStack):
             self.start_process(name, *node_options)
 
     def start_process(self, name: str, *node_options: str) -> None:
-        role, options = ("controller", ()) if name in CONTROLLERS else ("node", node_options)
+        is_controller = name in CONTROLLERS or name.startswith("witness-")
+        role, options = ("controller", ()) if is_controller else ("node", node_options)
         command = ["twinstore", role, "run", "--config", str(self.directory / name / "config.toml"), *options]
         with (self.directory.parent / f"{name}.log").open("ab") as log:
             self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
