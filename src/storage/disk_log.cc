@@ -204,6 +204,7 @@ void DiskLog::rotate_segment(size_t frame_bytes) {
     seal_segment(std::exchange(writer_, std::exchange(spare_writer_, nullptr)));
     catalog_.segment_ends[writer_->get_id()] = kFirstFrameOffset;
     is_manifest_stale_ = true;
+    flush_due_volumes();
     write_checkpoint();
   } else if (!spare_writer_ && !is_creating_spare_ && end_offset > writer_->get_initial_size() / 2) {
     is_creating_spare_ = true;
@@ -332,6 +333,20 @@ std::set<SegmentId> DiskLog::select_trimmed_segments() {
   for (const SegmentId segment : compacting_segments_) segments.erase(segment);
   if (std::erase_if(segments, [&](SegmentId id) { return unflushed.contains(id); }) != 0) flush_cells();
   return segments;
+}
+
+// The volumes take turns, so that each is flushed once before its entries leave the retention. Trimming would
+// otherwise flush them all at once, and the log would fill new segments with zeros meanwhile
+// (journal/decisions/commit-stalls.md).
+void DiskLog::flush_due_volumes() {
+  const uint64_t period = std::max(retention_bytes_ / get_full_segment_bytes(), kMinRetainedSegmentCount) - 1;
+  if (catalog_.segment_ends.size() < period) return;
+  std::set<VolumeId> volumes;
+  uint64_t turn = writer_->get_id();
+  for (const auto& [id, volume] : catalog_.volumes) {
+    if (turn++ % period == 0) volumes.insert(id);
+  }
+  if (!volumes.empty()) cells_.flush(volumes, [] {});
 }
 
 void DiskLog::flush_cells() {

@@ -79,6 +79,7 @@ class DiskLog {
   void seal_segment(std::shared_ptr<SegmentWriter> writer);
   void probe_device();
   std::set<SegmentId> select_trimmed_segments();
+  void flush_due_volumes();
   void flush_cells();
   void write_checkpoint();
   void write_manifest(Task on_durable);
