@@ -106,3 +106,9 @@ def find_disk_interrupt_core() -> int | None:
 def measure_steal_seconds() -> float:
     """Return the CPU time that the hypervisor has withheld from this machine."""
     return int(Path("/proc/stat").read_text().split()[8]) / TICKS_PER_SECOND
+
+
+def measure_written_bytes() -> float:
+    """Return the bytes that this machine has written to its block devices."""
+    # Field 6 counts sectors of 512 bytes. Only a device that is not built on others has a `device` link.
+    return sum(512 * int((path.parent / "stat").read_text().split()[6]) for path in Path("/sys/block").glob("*/device"))

@@ -19,7 +19,14 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from processes import BenchError, find_disk_interrupt_core, measure_cpu_seconds, measure_steal_seconds, pin_command
+from processes import (
+    BenchError,
+    find_disk_interrupt_core,
+    measure_cpu_seconds,
+    measure_steal_seconds,
+    measure_written_bytes,
+    pin_command,
+)
 from systems import STARTERS, Deployment, Environment
 
 Figures = dict[str, float]
@@ -50,6 +57,7 @@ STEP_FIGURES = [
     "cpu_us",
     "generator_cpu_us",
     "link_cpu_us",
+    "device_kb",
     "steal_cores",
 ]
 NO_PASSING_STEP: Figures = dict.fromkeys(STEP_FIGURES, math.nan) | {"rate": 0.0}
@@ -89,6 +97,7 @@ class LoadGenerator:
             measure_cpu_seconds([self.process.pid]),
             measure_cpu_seconds(self.deployment.link_pids),
             measure_steal_seconds(),
+            measure_written_bytes(),
             time.monotonic(),
         ]
 
@@ -98,7 +107,7 @@ class LoadGenerator:
         duration_ms = round(duration_s * 1000)
         print(rate, duration_ms, rate * self.lookup_ratio, p99_limit_ms, file=self.process.stdin, flush=True)
         reply = json.loads(self.read_line())
-        server_s, generator_s, link_s, steal_s, elapsed_s = (
+        server_s, generator_s, link_s, steal_s, written_bytes, elapsed_s = (
             end - start for start, end in zip(before, self.sample_counters(), strict=True)
         )
         if reply["wrong_answer_count"] > 0:
@@ -109,6 +118,7 @@ class LoadGenerator:
         figures["conflicts_per_commit"] = reply["conflict_count"] / max(count, 1)
         for name, seconds in (("cpu_us", server_s), ("generator_cpu_us", generator_s), ("link_cpu_us", link_s)):
             figures[name] = 1e6 * seconds / max(count, 1)
+        figures["device_kb"] = written_bytes / 1000 / max(count, 1)
         figures["steal_cores"] = steal_s / elapsed_s
         figures["ended_early_s"] = max(0, duration_ms / 1000 - reply["duration_s"])
         failures = f"failed={reply['failed_count'] + reply['lookup_failed_count']} {reply['last_error']}"
@@ -184,7 +194,7 @@ def measure_system(system: str, seed: int, arguments: argparse.Namespace) -> Fig
         deployment.finish_preload()
         os.sync()
 
-        generator.run_step("warm-up", arguments.start_rate, step_s)
+        generator.run_step("warm-up", arguments.start_rate, arguments.warm_up_s or step_s)
         results: Figures = {}
         if arguments.measure != "fixed":
             best = generator.find_highest_rate(arguments.start_rate, step_s)
@@ -221,6 +231,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option(
         "--step-s", type=float, help="the length of a search step, 10 if unset; the fixed rate runs 3 times as long"
     )
+    add_option("--warm-up-s", type=float, help="the length of the warm-up; that of a search step if unset")
     add_option("--confirm-s", type=float, help="after the search, lower the rate until a step this long passes")
     add_option("--start-rate", type=float, default=4000, help="the rate of the warm-up and the first search step")
     add_option("--fixed-rate", type=float, default=2000, help="transactions per second")

@@ -15,12 +15,25 @@ endforeach()
 target_link_options(twinstore PRIVATE LINKER:--as-needed,--gc-sections)
 target_link_libraries(twinstore PRIVATE bz2 gflags lz4 snappy z)
 
-# ThinLTO covers the libraries that a commit passes through. Their objects also hold machine code, which all other
-# programs link at the usual speed.
-option(TWINSTORE_LTO "Link twinstore with ThinLTO. Turn it off for faster incremental builds." ON)
-if(TWINSTORE_LTO)
-  foreach(name proto common disk storage cluster replication transaction admission net node)
-    target_compile_options(twinstore_${name} PRIVATE -flto=thin -ffat-lto-objects)
+option(TWINSTORE_LTO "Optimize twinstore with ThinLTO and a profile. Turn it off for faster incremental builds." ON)
+set(TWINSTORE_PROFILE_DIRECTORY "" CACHE PATH "Makes twinstore record a profile there; see scripts/update-profile.")
+set(commit_path_libraries proto common disk storage cluster replication transaction admission net node)
+list(TRANSFORM commit_path_libraries PREPEND twinstore_)
+# A local function's name in the profile must not depend on the checkout's path.
+set(profile_options "SHELL:-mllvm -static-func-full-module-prefix=false")
+
+if(TWINSTORE_PROFILE_DIRECTORY)
+  foreach(library ${commit_path_libraries})
+    target_compile_options(${library} PRIVATE -fprofile-generate=${TWINSTORE_PROFILE_DIRECTORY} ${profile_options}
+      "SHELL:-mllvm -vp-counters-per-site=4")
+    target_link_options(${library} INTERFACE -fprofile-generate)
+  endforeach()
+elseif(TWINSTORE_LTO)
+  # The objects also hold machine code, which all other programs link at the usual speed. A function that has changed
+  # since the profile was recorded is compiled without it, and LLVM would warn of each.
+  foreach(library ${commit_path_libraries})
+    target_compile_options(${library} PRIVATE -flto=thin -ffat-lto-objects
+      -fprofile-use=${PROJECT_SOURCE_DIR}/cmake/twinstore.profdata ${profile_options} -Wno-backend-plugin)
   endforeach()
   target_link_options(twinstore PRIVATE -flto=thin LINKER:--fat-lto-objects
     LINKER:--thinlto-cache-dir=${PROJECT_BINARY_DIR}/lto-cache,--thinlto-cache-policy=cache_size_bytes=500m)

@@ -27,4 +27,4 @@ ThinLTO covers the ten libraries of the commit path, as fat objects. Those took 
 Only the link of `twinstore` is slower: about 15 s and 2 core-minutes, less with its cache. The table's build had ThinLTO in all libraries; this narrower one was not timed.
 With `-fuse-ld=lld-22`, `-ffat-lto-objects` alone silently linked the machine code, so the linker is given `--fat-lto-objects` itself.
 
-Profile-guided optimization was not adopted. It needs a training run in every build, or a stored profile that goes stale. An earlier prototype gained 3 to 7% from it and ThinLTO together.
+[Profile-guided optimization](commit-stalls.md#changes) came later, and gains more than both together.
