@@ -142,9 +142,12 @@ class ExactlyOnceTest(ClientsTestCase):
             reply = driver.send_command({"op": "return"})
         return reply
 
-    def charge_fee(self, driver: ClientDriver, name: Json, *, should_abort: bool) -> bool:
+    def charge_fee(self, driver: ClientDriver, name: Json, *, should_abort: bool, loses_reply: bool) -> bool:
         """Returns whether the client was told that it committed."""
-        is_unknown = False
+        is_unknown = loses_reply
+        if loses_reply:
+            # As if the application had restarted.
+            self.try_fee(driver, name)
         while True:
             is_aborting = is_unknown and should_abort
             reply = driver.send_command({"op": "abort"} | name) if is_aborting else self.try_fee(driver, name)
@@ -160,7 +163,7 @@ class ExactlyOnceTest(ClientsTestCase):
         self.run_step(driver, {"op": "open", "timeout_ms": self.CALL_TIMEOUT_MS})
         for number in itertools.takewhile(lambda _: not is_finished.is_set(), itertools.count()):
             name = {"id": f"fee-{number}", "outcome_key": f"north/receipt/{driver.name}/{number:06}"}
-            if self.charge_fee(driver, name, should_abort=number % 3 == 0):
+            if self.charge_fee(driver, name, should_abort=number % 3 == 0, loses_reply=number % 4 == 0):
                 self.receipts[driver.name].append(name["outcome_key"])
             time.sleep(0.02)
 

@@ -1,15 +1,31 @@
 package twinstore.client;
 
+import com.google.protobuf.Message;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import twinstore.v1.Add;
+import twinstore.v1.CommitRequest;
+import twinstore.v1.GetRequest;
 import twinstore.v1.GetStatusRequest;
 import twinstore.v1.GetStatusResponse;
+import twinstore.v1.Mutation;
 import twinstore.v1.Record;
 import twinstore.v1.ScanRequest;
 
@@ -33,7 +49,9 @@ final class ClientTest {
       assert client.callAdmin("GetStatus", GetStatusRequest.getDefaultInstance(), GetStatusResponse.parser())
               .getSitesCount()
           == 2;
+      checkTransport(ClientConfig.readFile(configPath), client);
     }
+    checkDeadConnections(ClientConfig.readFile(configPath));
     checkInvalidConfigs(configPath);
   }
 
@@ -115,6 +133,82 @@ final class ClientTest {
     snapshot.renew();
     assert snapshot.aggregate(range).getRecordCount() == 3;
     snapshot.close();
+  }
+
+  /** Returns the number of progress reports, or -1 if the request fails. */
+  private static int sendRequest(ClientConfig config, String method, Message message, boolean maySend)
+      throws IOException {
+    var transport = new HttpsTransport(config);
+    Call.Request call = new Dispatcher(config, null, transport, new Random(1)).buildRequest(method, message, 0, "");
+    var progressCount = new AtomicInteger();
+    var result = new CompletableFuture<Integer>();
+    String url = config.sites().get("north").get(0);
+    var request = new Transport.Request(url, call.path(), call.headers(), call.body(), transport.readClock() + 60_000);
+    transport.startRequest(request, new Transport.Listener() {
+      @Override
+      public void handleResult(Transport.Response response, Exception failure) {
+        result.complete(response == null ? -1 : progressCount.get());
+      }
+
+      @Override
+      public boolean maySend() {
+        return maySend;
+      }
+
+      @Override
+      public void recordProgress(double time) {
+        progressCount.incrementAndGet();
+      }
+    });
+    return result.join();
+  }
+
+  private static void checkTransport(ClientConfig config, Client client) throws IOException {
+    var mutation = Mutation.newBuilder().setKey("north/java/withheld").setAdd(Add.newBuilder().setDelta(1));
+    CommitRequest commit = CommitRequest.newBuilder().setTransactionId("withheld").addMutations(mutation).build();
+    assert sendRequest(config, "RecordService/Commit", commit, false) == -1;
+    assert !client.abortTransaction("withheld", "north/").isCommitted();
+    GetRequest download = GetRequest.newBuilder().addKeys("north/java/photo").build();
+    assert sendRequest(config, "RecordService/Get", download, true) > 10;
+  }
+
+  private static void startThread(Callable<?> task) {
+    var thread = new Thread(new FutureTask<>(task));
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /** Like a firewall, it drops the data of all connections from before a change of {@code generation}. */
+  private static Void relayConnections(ServerSocket proxy, URI target, AtomicInteger generation) throws IOException {
+    while (true) {
+      List<Socket> sockets = List.of(proxy.accept(), new Socket(target.getHost(), target.getPort()));
+      int ownGeneration = generation.get();
+      for (int index : List.of(0, 1)) {
+        startThread(() -> {
+          byte[] buffer = new byte[4096];
+          for (int count; (count = sockets.get(index).getInputStream().read(buffer)) > 0;) {
+            if (generation.get() == ownGeneration) sockets.get(1 - index).getOutputStream().write(buffer, 0, count);
+          }
+          return null;
+        });
+      }
+    }
+  }
+
+  private static void checkDeadConnections(ClientConfig config) throws IOException {
+    try (var proxy = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"))) {
+      var generation = new AtomicInteger();
+      startThread(() -> relayConnections(proxy, URI.create(config.sites().get("north").get(0)), generation));
+      var sites = Map.of("north", List.of("https://127.0.0.1:" + proxy.getLocalPort()));
+      Client client = new Client(new ClientConfig(sites, config.caFile(), null, config.token(), "", ""))
+                          .withTimeout(Duration.ofSeconds(30));
+      Supplier<CompletableFuture<?>> startGet =
+          () -> CompletableFuture.runAsync(() -> client.get("north/java/absent"), task -> new Thread(task).start());
+      Stream.generate(startGet).limit(12).toList().forEach(CompletableFuture::join);
+      generation.incrementAndGet();
+      expectError(Code.DEADLINE_EXCEEDED, () -> client.withTimeout(Duration.ofSeconds(2)).get("north/java/absent"));
+      assert client.get("north/java/absent").getVersion() == 0;
+    }
   }
 
   private static void checkInvalidConfigs(Path configPath) throws IOException {
