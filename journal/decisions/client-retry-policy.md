@@ -47,7 +47,9 @@ A Python `get` took 483 to 651 us of CPU before, and 503 to 666 after. Two thing
 | One harness that owns the clock and the network, and a thin driver per client | Chosen. A call is a state machine without timers, so a client runs all scenarios in 4 to 13 s. |
 
 The scenarios found that C++ reported `unavailable` for a busy write whose retry got no connection. They also found that the three new helpers sent an invalid outcome key with their validation.
-Reading for them showed that a C++ transaction did not hedge its scans, and kept to a home site that had lost all volumes. Wrong guesses: the mock first answered busy with status 503, which only C++ noticed, and its bounds on a throttle's attempts counted calls instead of successes.
+Reading for them showed that a C++ transaction did not hedge its scans, and kept to a home site that had lost all volumes. Wrong guesses: a third attempt first needed an unused URL, which a client of two load balancers lacks; the mock first answered busy with status 503, which only C++ noticed, and its bounds on a throttle's attempts counted calls instead of successes.
+
+Each of 25 bugs planted in the Python client fails its scenario, as a test. Four more were planted once against the lab: no range condition, no validation of an error, a new id in each run, and no renewal. Each failed its test.
 
 ## Renewing a snapshot
 

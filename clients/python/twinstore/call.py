@@ -202,7 +202,7 @@ class Call:
         used = [attempt.node for attempt in self._in_flight]
         avoided = live[-1].node if live else used[-1]
         candidates = self._table.nodes
-        if len(used) > 1:
+        if len(used) > max(len(live), 1):
             # Many nodes may be silent, and attempts at random would exhaust MAX_ATTEMPTS_IN_FLIGHT.
             candidates = [node for node in candidates if node not in used and not (live and node.site == avoided.site)]
             self._table.probe_nodes(node for node in candidates if node.reply_time < self._start_time)

@@ -202,7 +202,7 @@ export class Call {
     const used = this.inFlight.map(({ node }) => node);
     const avoided = lastLive?.node ?? used[used.length - 1];
     let candidates = this.table.nodes;
-    if (used.length > 1) {
+    if (used.length > Math.max(live.length, 1)) {
       // Many nodes may be silent, and attempts at random would exhaust MAX_ATTEMPTS_IN_FLIGHT.
       candidates = candidates.filter((node) => !used.includes(node) && node.site !== lastLive?.node.site);
       for (const node of candidates) if (node.replyTime < this.startTime) this.table.probeNode(node);

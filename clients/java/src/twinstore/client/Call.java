@@ -215,7 +215,7 @@ final class Call {
     if (shared.retryTokens < tokenCount) return null;
     List<Node> used = inFlight.stream().map(attempt -> attempt.node).toList();
     List<Node> candidates = new ArrayList<>(table.nodes);
-    if (used.size() > 1) {
+    if (used.size() > Math.max(live.size(), 1)) {
       // Many nodes may be silent, and attempts at random would exhaust MAX_ATTEMPTS_IN_FLIGHT.
       candidates.removeIf(node -> used.contains(node) || !live.isEmpty() && node.site.equals(latest.node.site));
       candidates.stream().filter(node -> node.replyTime < startTime).forEach(table::probeNode);
