@@ -8,6 +8,7 @@ import re
 import subprocess
 import tempfile
 import threading
+import unittest
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -318,3 +319,7 @@ class InterruptedRestoreTest(NodeTaskTestCase):
         wait_until(lambda: connect(central).get(["images/00001"])[0].version, "the token works")
         self.assertRegex(self.run_command(f"settings show --config {other}"), r"outcome_retention_h +200")
         self.assertIn("licences with 2 volumes at site south", self.run_command(f"events --config {other}"))
+
+
+if __name__ == "__main__":
+    unittest.main()
