@@ -68,7 +68,7 @@ def scan_cluster(config_path: Path, prefix: str) -> dict[str, object]:
 
 
 class NodeTaskTest(NodeTaskTestCase):
-    def test_nodes_write_and_restore_a_snapshot_in_s3_without_disclosing_secrets(self):
+    def test_nodes_write_and_restore_a_snapshot_in_s3_without_disclosing_secrets(self) -> None:
         location = "s3://backups/nodes/snapshot"
         self.import_rows("north/s3/")
         expected = self.scan_values("north/s3/")
@@ -91,7 +91,7 @@ class NodeTaskTest(NodeTaskTestCase):
         for secret in (key, base64.b64encode(bytes.fromhex(key)).decode(), token, SECRET_ACCESS_KEY):
             self.assertFalse(any(secret in text for text in texts))
 
-    def test_split_keyspace_is_restored_in_parts(self):
+    def test_split_keyspace_is_restored_in_parts(self) -> None:
         self.run_command("keyspace add grown --volumes 3")
         self.import_rows("grown/")
         self.run_command("keyspace split grown --volumes 12")
@@ -115,7 +115,7 @@ class NodeTaskTest(NodeTaskTestCase):
             self.assertEqual(self.scan_values("grown/"), expected)
             self.assertEqual(sum(self.count_finished_tasks("restore", self.root / name)), 2 * part_count)
 
-    def test_nodes_restore_a_moment_into_other_volume_counts(self):
+    def test_nodes_restore_a_moment_into_other_volume_counts(self) -> None:
         location = self.root / "moment"
         self.run_command("keyspace add moment --volumes 12")
         self.import_rows("moment/")
@@ -143,7 +143,7 @@ class NodeTaskTest(NodeTaskTestCase):
             self.assertEqual(scan_cluster(other, "moment/"), expected)
         self.assertEqual(sum(self.count_finished_tasks("restore", location, other.parent)), 32)
 
-    def test_bases_share_unchanged_images_until_the_last_one_expires(self):
+    def test_bases_share_unchanged_images_until_the_last_one_expires(self) -> None:
         location = self.root / "shared"
         image_bytes = 50_000
         self.client.commit([Put(f"state/image/{n}", os.urandom(image_bytes)) for n in range(80)])
@@ -186,7 +186,7 @@ class NodeTaskTest(NodeTaskTestCase):
         self.start_follower(f"{location} state/image/ --name shared --retention-days 0")
         wait_until(lambda: first_base not in list_bases(), "the shared chunks are deleted")
 
-    def test_command_does_the_work_where_the_nodes_may_not(self):
+    def test_command_does_the_work_where_the_nodes_may_not(self) -> None:
         self.import_rows("south/local/", 100)
         (self.directory / "elsewhere").mkdir()
         (self.root / "link").symlink_to(self.directory / "elsewhere")
@@ -196,7 +196,7 @@ class NodeTaskTest(NodeTaskTestCase):
             self.assertIn("1 missing records written", self.run_backup(f"restore {location}"))
             self.assertEqual(self.count_finished_tasks("(?:backup|restore)", location), [])
 
-    def test_node_refuses_other_roles_and_invalid_tasks(self):
+    def test_node_refuses_other_roles_and_invalid_tasks(self) -> None:
         config = json.loads(self.config_path.read_text())
         url = config["sites"]["north"][0]
 
@@ -260,7 +260,7 @@ class InterruptedRestoreTest(NodeTaskTestCase):
         self.addCleanup(process.kill)
         return process
 
-    def test_keyspaces_and_tokens_return_one_by_one_and_survive_crashes(self):
+    def test_keyspaces_and_tokens_return_one_by_one_and_survive_crashes(self) -> None:
         location = self.root / "cluster"
         self.run_command("keyspace add licences --volumes 2 --site south")
         self.run_command("keyspace add images --volumes 8")
