@@ -100,7 +100,8 @@ def main() -> None:
             for programs in arguments.bin * arguments.rounds:
                 with tempfile.TemporaryDirectory(dir=directory) as location:
                     load: list[list[object]] = [["import", directory / "rows.jsonl"], ["backup", "create", location]]
-                    for commands in (load, [["backup", "restore", location]]):
+                    restore: list[list[object]] = [["backup", "restore", location]]
+                    for commands in (load, restore):
                         with ExitStack() as stack:
                             lab = start_lab(stack, programs.resolve(), directory, arguments.lab_arguments, COPY_COUNT)
                             for command in commands:
