@@ -99,9 +99,9 @@ def main() -> None:
     arguments = parser.parse_args()
     shapes = [tuple(map(int, shape.split(":"))) for shape in arguments.shapes]
     arguments.cores = sorted(os.sched_getaffinity(0))
-    arguments.machine_cores = max(8, *(core_count for core_count, _ in shapes))
-    if len(arguments.cores) < arguments.machine_cores + 8:
-        parser.error(f"needs {arguments.machine_cores + 8} cores, and has {len(arguments.cores)}")
+    arguments.machine_cores = max(core_count for core_count, _ in shapes)
+    if len(arguments.cores) < 2 * arguments.machine_cores:
+        parser.error(f"needs {2 * arguments.machine_cores} cores, and has {len(arguments.cores)}")
 
     rates: dict[tuple[int, ...], list[tuple[float, float]]] = {shape: [] for shape in shapes}
     for round_number in range(1, arguments.rounds + 1):
