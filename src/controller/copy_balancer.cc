@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "common/median.h"
-#include "controller/space_ledger.h"
+#include "controller/volume_size.h"
 
 namespace twinstore {
 namespace {
@@ -86,7 +86,7 @@ void CopyBalancer::weigh_volumes(const ClusterView& view) {
   // In bytes at first, and 0 for a volume that has not been measured.
   weights_.resize(map_.get_volumes().empty() ? 0 : map_.get_volumes().rbegin()->first + 1);
   for (const auto& [id, volume] : map_.get_volumes()) {
-    const std::optional<int64_t> bytes = find_measured_bytes(view, volume);
+    const std::optional<uint64_t> bytes = find_volume_bytes(view, volume);
     if (!bytes) continue;
     Total& total = totals[map_.find_volume_keyspace(id)];
     total.bytes += weights_[id] = base_bytes + static_cast<double>(*bytes);

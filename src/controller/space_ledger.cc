@@ -18,6 +18,7 @@ int64_t get_stored_bytes(const DiskView& disk, VolumeId volume) {
 // `copy_counts` is the number of volumes on each disk.
 int64_t estimate_volume_bytes(const ClusterView& view, const std::vector<int64_t>& copy_counts,
                               const wire::VolumeInfo& volume) {
+  std::optional<int64_t> measured_bytes;
   const auto large_bytes = static_cast<int64_t>(get_large_volume_bytes(view, volume));
   int64_t estimated_bytes = 0;
   for (const wire::Member& member : volume.config().members()) {
@@ -26,26 +27,18 @@ int64_t estimate_volume_bytes(const ClusterView& view, const std::vector<int64_t
     if (!disk.report->has_usage()) {
       estimated_bytes = std::max(
           estimated_bytes, static_cast<int64_t>(disk.report->used_bytes()) / copy_counts[member.disk()]);
-    } else if (!member.is_in_sync()) {
+    } else if (member.is_in_sync()) {
+      measured_bytes = std::max(measured_bytes.value_or(0), get_stored_bytes(disk, volume.id()));
+    } else {
       // It may hold part of the volume, or two generations.
       estimated_bytes = std::max(estimated_bytes, get_stored_bytes(disk, volume.id()));
     }
   }
   // Every report has the large volumes, but only some have the usage, which can therefore be older.
-  return std::max(large_bytes, find_measured_bytes(view, volume).value_or(estimated_bytes));
+  return std::max(large_bytes, measured_bytes.value_or(estimated_bytes));
 }
 
 }  // namespace
-
-std::optional<int64_t> find_measured_bytes(const ClusterView& view, const wire::VolumeInfo& volume) {
-  std::optional<int64_t> bytes;
-  for (const wire::Member& member : volume.config().members()) {
-    const DiskView& disk = view.disks[member.disk()];
-    if (member.is_in_sync() && disk.report != nullptr && disk.report->has_usage())
-      bytes = std::max(bytes.value_or(0), get_stored_bytes(disk, volume.id()));
-  }
-  return bytes;
-}
 
 SpaceLedger::SpaceLedger(const ClusterMap& map, const ClusterView& view)
     : map_(map), view_(view), disks_(view.disks.size()) {

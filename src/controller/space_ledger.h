@@ -7,9 +7,6 @@
 
 namespace twinstore {
 
-// The largest size that an in-sync member has measured; empty if none has.
-std::optional<int64_t> find_measured_bytes(const ClusterView& view, const wire::VolumeInfo& volume);
-
 // The bytes that each disk will hold once the copies assigned to it are complete. Commit logs count as empty.
 class SpaceLedger {
  public:
