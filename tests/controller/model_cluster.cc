@@ -59,8 +59,8 @@ ModelCluster::ModelCluster(const ClusterShape& shape) : initial_map_(make_test_m
     Process& process = add_process(controller.id());
     process.store = std::make_unique<Store>(*this, controller.id());
     process.controller =
-        std::make_unique<Controller>(ControllerOptions{controller.id(), initial_map_, {}}, runtime,
-                                     process.transport, *process.store, process.file);
+        std::make_unique<Controller>(ControllerOptions{.id = controller.id(), .initial_map = initial_map_},
+                                     runtime, process.transport, *process.store, process.file);
   }
   for (const wire::DiskInfo& disk : initial_map_.disks()) {
     wire::DiskReport& report = disks[disk.id()];
