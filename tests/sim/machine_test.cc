@@ -69,6 +69,7 @@ TEST_F(MachineTest, NewNodeTakesOverADiskWithItsCopiesWhileTheFormerNodeRuns) {
   run_for(1s);
   ASSERT_TRUE(call_admin("AddDisks", make_disk_handover(get_map(), 2)));
   run_for(2s);
+  ASSERT_EQ(get_cluster().get_disk(2).get_machine().get_id(), 5);
   // Its file still lists the disk.
   restart({1});
   run_for(2s);
