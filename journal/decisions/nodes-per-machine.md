@@ -54,4 +54,11 @@ The disk's file lock and the map keep the former node from using it, so an outda
 
 ## Measurements
 
-[performance.md](../../docs/performance.md#cores-of-one-machine) has the rates.
+[performance.md](../../docs/performance.md#cores-of-one-machine) has the rates: 3.5 times one core's within the limit on p99, against a gate of 3 and a target of 5. One node gains nothing from 8 cores.
+The change adds nothing to the commit path, so the whole gain is that of more processes.
+
+- At saturation a transaction costs the machine 120 to 170 us with one node and about 200 with six, whose locks and reads then cross sockets. That bounds the ratio at 5 to 7. The six nodes then used about 6 of their 8 cores.
+- On 4 cores, with the rest of the cluster on 6 quiet ones, one run each: 3 nodes passed 14,863 tx/s and one node 8,320. So a quiet machine gives one node more than the table shows.
+- **3 nodes for 4 cores was not compared with other ratios.** It follows from the profile, in which the loops take 78% of a node's time.
+- A first attempt with four copies and four busy machines was useless: the host withheld 4 to 10 cores, and p99 exceeded 50 ms at any rate. So there is no figure for a whole cluster of such machines.
+- Beside 80 runnable compilers, the first run of the final method reached only 15,752 tx/s with 5 of the 8 cores in use: the other site was the limit.

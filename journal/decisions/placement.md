@@ -53,6 +53,8 @@ Sizes that change cannot reverse a move unless a load changes by twice the toler
 | A third of the nodes have disks of twice the size, and then another third | None at creation | 15% | 3 ms |
 | 48 nodes, of which a quarter form a machine that must hold half of the copies | None | | 29 ms |
 
+On real processes, 4 nodes grew to 8 with three keyspaces of 32 to 48 volumes, whose sizes ranged from 0.2 to 13 MB. Each keyspace's bytes ended within 11% of the mean on every node, and its owners within 17% (one run).
+
 | Attempt | Result |
 |---|---|
 | Any useful move, as before | The second case moved 56%. A new node that had received one large volume passed its small ones on. |
