@@ -203,6 +203,7 @@ void ScanCoordinator::open_snapshot(uint32_t id, Scan& scan, bool is_on_owners) 
   scan.position.clear_owner_instance();
   scan.position.set_last_volume(scan.plan.volumes.empty() ? 0 : std::ranges::max(scan.plan.volumes));
   scan.confirmation_timestamp.reset();
+  scan.open_timestamp = 0;
   scan.required_timestamp_floor = 0;
   scan.reopen_time.reset();
   scan.is_on_owners = is_on_owners;
@@ -296,6 +297,7 @@ void ScanCoordinator::advance(ScanMap::iterator entry) {
     if (!is_open) return handle_error(entry, is_open.error());
     if (!*is_open) return;
     clock_.observe(scan.opener ? scan.opener->get_timestamp() : scan.owner_opener->get_instance());
+    if (scan.open_timestamp == 0) scan.open_timestamp = clock_.generate_timestamp();
     if (scan.plan.partition_count != 0) return finish_partitioning(entry);
     handle_open_snapshot(entry->first, scan);
   }
@@ -333,7 +335,11 @@ void ScanCoordinator::handle_error(ScanMap::iterator entry, Error error) {
 bool ScanCoordinator::confirm_volumes(ScanMap::iterator entry) {
   Scan& scan = entry->second;
   if (scan.plan.can_gain_volumes) {
-    if (!scan.confirmation_timestamp) scan.confirmation_timestamp = clock_.generate_timestamp();
+    // Any timestamp above the snapshot's serves, and heartbeats confirm an earlier one while the page is
+    // read.
+    if (!scan.confirmation_timestamp)
+      scan.confirmation_timestamp =
+          scan.open_timestamp != 0 ? scan.open_timestamp : clock_.generate_timestamp();
     if (context_.leases.get_map_confirmation() < *scan.confirmation_timestamp) return false;
     scan.confirmation_timestamp.reset();
   } else if (context_.map.get_splits().get_child_count() == 0) {

@@ -62,6 +62,8 @@ class ScanCoordinator {
     bool has_restarted = false;
     // The cursor is reading the records that earlier pages returned.
     bool is_verifying = false;
+    // Of this node's clock when two rounds had opened the snapshot; otherwise 0.
+    Timestamp open_timestamp = 0;
     // Set once a new snapshot has been read, while the map must be confirmed up to it.
     std::optional<Timestamp> confirmation_timestamp;
     // The version of an open owner snapshot, while it exceeds the map's timestamp floor. Otherwise 0.

@@ -68,7 +68,7 @@ DiskLog::DiskLog(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& poo
 void DiskLog::append(VolumeId volume, std::vector<LogEntry> entries, Task on_synced) {
   is_volume_group_urgent_ |= entries.empty() && !is_commit_log(volume);
   for (LogEntry& entry : entries) {
-    is_volume_group_urgent_ |= entry.payload->starts_with(kAwaitedEntryKind) && !is_commit_log(volume);
+    is_volume_group_urgent_ |= is_awaited_entry(*entry.payload) && !is_commit_log(volume);
     add_record({RecordType::kEntry, volume, entry.epoch, entry.index, {}}, std::move(entry.payload));
   }
   if (executor_.get_session().is_stopped()) return;

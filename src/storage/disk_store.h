@@ -36,8 +36,12 @@ struct LogEntry {
   Payload payload;
 };
 
-// A request waits for an entry with this first byte, so it does not wait to share a sync.
+// A request waits for an entry with one of these first bytes, so it does not wait to share a sync.
+inline constexpr char kSnapshotStepEntryKind = 4;
 inline constexpr char kAwaitedEntryKind = 12;
+inline bool is_awaited_entry(std::string_view payload) {
+  return payload.starts_with(kSnapshotStepEntryKind) || payload.starts_with(kAwaitedEntryKind);
+}
 
 // Entries [first, last] of one epoch.
 struct LogRun {

@@ -30,6 +30,10 @@ void CommandLog::add_command(CommandKind kind, const google::protobuf::MessageLi
   if (batch_.size() >= kMaxBatchBytes) flush();
 }
 
+void CommandLog::start_entry(CommandKind kind) {
+  if (!batch_.starts_with(static_cast<char>(kind))) flush();
+}
+
 void CommandLog::add_encoded_command(std::string_view command) {
   open_batch();
   batch_ += command;

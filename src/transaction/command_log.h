@@ -15,6 +15,8 @@ class CommandLog {
   CommandLog(Runtime& runtime, Mirror& mirror, Proposer propose = nullptr);
 
   void add_command(CommandKind kind, const google::protobuf::MessageLite& message);
+  // Makes the next command the first of its entry, unless that entry already starts with one of `kind`.
+  void start_entry(CommandKind kind);
   void add_encoded_command(std::string_view command);
   // Proposes the commands added so far, and then `commands` as one entry.
   void add_entry(std::string commands);

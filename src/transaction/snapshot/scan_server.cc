@@ -64,6 +64,9 @@ void ScanServer::advance_steps() {
     wire::SnapshotStep& step = steps_[logged_count_].step;
     if (participant_.has_undecided(step.log_timestamp())) break;
     step.set_max_earlier_timestamp(owner_.max_logged_timestamp);
+    // A scan waits for the entry, which the disks tell from its first byte.
+    static_assert(static_cast<char>(CommandKind::kSnapshotStep) == kSnapshotStepEntryKind);
+    if (step.snapshot_id() != 0) owner_.log.start_entry(CommandKind::kSnapshotStep);
     owner_.log.add_command(CommandKind::kSnapshotStep, step);
     owner_.log.flush_soon();
   }
