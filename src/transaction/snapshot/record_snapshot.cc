@@ -23,7 +23,7 @@ uint64_t hash_record(const v1::Record& record) {
 // Bounds the values that are read together with their keys.
 constexpr size_t kMaxKeyScanBytes = 1 << 20;
 
-// An aggregate read merges about this many changes and stored cells on the event loop.
+// A read merges about this many changes and stored cells on the event loop without returning them.
 constexpr size_t kMaxMergedCount = 1024;
 
 // Counts cells on the store's thread, so that they are neither copied nor decoded on the event loop.
@@ -134,21 +134,32 @@ void RecordSnapshot::read(NodeId sender, const wire::ScanRead& read,
         [this, sender, read, done = std::move(done)] { this->read(sender, read, done); });
     return;
   }
-  CellScan scan{
-      space_,           read.start_key(), read.end_key(),         read.max_bytes(),
-      read.max_count(), stored_,          lifetime_.make_token(), read.is_digest() || read.is_aggregate()};
+  read_page(sender, read, read.max_count(), std::move(done));
+}
+
+void RecordSnapshot::read_page(NodeId sender, const wire::ScanRead& read, size_t stored_count,
+                               std::function<void(wire::ScanReadReply)> done) {
+  const bool returns_records = !read.is_digest() && !read.is_aggregate();
+  CellScan scan{space_,       read.start_key(), read.end_key(),         read.max_bytes(),
+                stored_count, stored_,          lifetime_.make_token(), !returns_records};
   const auto consumed = read.is_aggregate() ? add_cell_consumer(read.share(), scan) : nullptr;
   const auto scan_space = [this, work_class = static_cast<WorkClass>(read.priority())](
                               CellScan space_scan, std::function<void(CellPage)> handle_page) {
     store_.scan(std::move(space_scan), work_class, lifetime_.bind(std::move(handle_page)));
   };
-  auto finish_read = [this, sender, read = read, end_key = scan.end_key, consumed,
-                      done = std::move(done)](CellPage page) mutable {
-    active_calls_.erase({sender, read.call_id()});
+  auto finish_read = [this, sender, read = read, end_key = scan.end_key, consumed, returns_records,
+                      stored_count, done = std::move(done)](CellPage page) mutable {
     const bool is_shortened = end_key != read.end_key();
     read.set_end_key(end_key);
     wire::ScanReadReply reply = merge_page(read, std::move(page), consumed ? *consumed : RecordTotals());
     if (is_shortened && reply.next_key().empty()) reply.set_next_key(end_key);
+    // Buffered deletions hide the whole page, as at the head of a queue. The caller may be across the link.
+    if (returns_records && reply.records().empty() && !reply.next_key().empty() &&
+        stored_count < kMaxMergedCount) {
+      read.set_start_key(reply.next_key());
+      return read_page(sender, read, 4 * stored_count, std::move(done));
+    }
+    active_calls_.erase({sender, read.call_id()});
     done(std::move(reply));
   };
   if (!stored_changes_) return scan_space(std::move(scan), std::move(finish_read));

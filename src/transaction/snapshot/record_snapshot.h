@@ -53,6 +53,9 @@ class RecordSnapshot {
     Timestamp add_version = 0;
   };
 
+  // Reads up to `stored_count` cells from the store.
+  void read_page(NodeId sender, const wire::ScanRead& read, size_t stored_count,
+                 std::function<void(wire::ScanReadReply)> done);
   // Adds to `scan` a consumer of the stored cells that have no change, and returns its totals.
   std::shared_ptr<const RecordTotals> add_cell_consumer(const wire::KeyShare& share, CellScan& scan) const;
   [[nodiscard]] wire::ScanReadReply merge_page(const wire::ScanRead& read, CellPage page,
