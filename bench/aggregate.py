@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 from lab_cluster import add_lab_options
 from processes import BenchError, run_command
@@ -39,14 +40,25 @@ def load_twinstore(config: ClientConfig, row_count: int) -> None:
 
 
 def aggregate_twinstore(dispatcher: Dispatcher) -> tuple[float, int, int]:
-    """Returns the seconds, the count and the sum."""
+    """Returns the seconds, the count and the sum of both keyspaces' receipts, in one snapshot."""
+
+    def scan(**request: object) -> dict[str, Any]:
+        return dispatcher.call_method("RecordService/Scan", request, 30)
+
+    def aggregate_prefix(prefix: str) -> dict[str, str]:
+        page = {"nextPageToken": token}
+        while page["nextPageToken"]:
+            page = scan(prefix=prefix, aggregate=True, pageToken=page["nextPageToken"])
+        totals: dict[str, str] = page["totals"]
+        return totals
+
     start_time = time.monotonic()
-    request: dict[str, object] = {"aggregate": True}
-    while True:
-        page = dispatcher.call_method("RecordService/Scan", request, 30)
-        if not page["nextPageToken"]:
-            return time.monotonic() - start_time, int(page["totals"]["recordCount"]), int(page["totals"]["sum"])
-        request["pageToken"] = page["nextPageToken"]
+    prefixes = [f"{keyspace}/receipt/" for keyspace in KEYSPACES]
+    token = scan(snapshotPrefixes=prefixes)["snapshotToken"]
+    parts = [aggregate_prefix(prefix) for prefix in prefixes]
+    scan(pageToken=token, releaseSnapshot=True)
+    count, total = (sum(int(part[name]) for part in parts) for name in ("recordCount", "sum"))
+    return time.monotonic() - start_time, count, total
 
 
 def main() -> None:
@@ -66,7 +78,9 @@ def main() -> None:
         environment = Environment(arguments.bin[0], arguments.postgresql_bin, cores, cores, 4, 4, lab_arguments, 0)
         config = ClientConfig.read_file(start_twinstore(stack, create_directory(), environment).load_arguments[0])
         load_twinstore(config, arguments.rows)
-        target = start_postgresql(stack, create_directory(), replace(environment, copy_count=2)).load_arguments[0]
+        target = start_postgresql(
+            stack, create_directory(), replace(environment, copy_count=2, link_rtt_ms=0)
+        ).load_arguments[0]
 
         def run_sql(*statements: str) -> str:
             commands = [f"--command={statement}" for statement in statements]
@@ -80,14 +94,16 @@ def main() -> None:
             "vacuum analyze",
             "checkpoint",
         )
+        query = "select count(*), sum(amount) from receipts"
+        parallel_settings = ("set max_parallel_workers_per_gather = 8", "set min_parallel_table_scan_size = 0")
         dispatcher = Dispatcher(config, "batch")
         for _ in range(arguments.runs):
             seconds, count, total = aggregate_twinstore(dispatcher)
-            output = run_sql(r"\timing on", "select count(*), sum(amount) from receipts")
+            output = run_sql(r"\timing on", query, *parallel_settings, query)
             if f"{count}|{total}" not in output.splitlines():
                 raise BenchError(f"Twinstore returns {count}|{total}, and PostgreSQL {output}")
-            milliseconds = float(re.findall(r"Time: ([\d.]+)", output)[0])
-            print(f"Twinstore {1000 * seconds:.0f} ms, PostgreSQL {milliseconds:.0f} ms", flush=True)
+            times = [f"{float(text):.0f} ms" for text in re.findall(r"Time: ([\d.]+)", output)]
+            print(f"Twinstore {1000 * seconds:.0f} ms, PostgreSQL {times[0]}, with 8 workers {times[-1]}", flush=True)
 
 
 if __name__ == "__main__":

@@ -170,7 +170,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   // As on busy nodes.
   if (seed % 4 == 3) options.commit_limits.max_partner_bytes = 0;
   const bool has_transactions = seed >= kFirstTransactionSeed && !has_only_exactly_once;
-  // Hot keys are then read from copies too.
+  // More reads are then stale.
   if (has_transactions && random.draw_chance(0.8)) options.commit_limits.recent_write_period = 0s;
   const bool has_machines = seed >= kFirstMachineSeed && seed % 11 < 3;
   if (has_machines) draw_machines(random, options);

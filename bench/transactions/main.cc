@@ -20,6 +20,7 @@ struct Arguments {
   std::string workload = "update";
   std::string keyspace = "north";
   bool reads_owners = false;
+  bool has_north_clients = false;
   int client_count = 20;
   int key_count = 100'000;
   double zipf_exponent = 0;
@@ -53,9 +54,10 @@ class ReadRewriter final : public HttpClient {
 
 class Benchmark {
  public:
-  Benchmark(const Arguments& arguments, BlockingClient& client)
+  Benchmark(const Arguments& arguments, BlockingClient& client, BlockingClient& north_client)
       : arguments_(arguments),
         client_(client),
+        north_client_(north_client),
         run_id_(client.generate_transaction_id().substr(0, 8)),
         keys_(arguments.key_count, arguments.zipf_exponent) {}
 
@@ -71,8 +73,8 @@ class Benchmark {
       }
       client_.commit(request, {.timeout = 60s}).value();
     }
-    // A recent write is read from its owner.
-    std::this_thread::sleep_for(2s);
+    // Until the copies have applied the records.
+    std::this_thread::sleep_for(1s);
   }
 
   void measure() {
@@ -89,8 +91,8 @@ class Benchmark {
     const size_t count = latencies_ms_.size();
     fmt::print("{:.0f} tx/s, p50 {:.1f} ms, p90 {:.1f} ms, p99 {:.1f} ms, {:.3f} reruns each, {} failed\n",
                count / seconds, latencies_ms_[count / 2], latencies_ms_[count * 9 / 10],
-               latencies_ms_[count * 99 / 100],
-               (static_cast<double>(run_count_) / (count + failure_count_)) - 1, failure_count_.load());
+               latencies_ms_[count * 99 / 100], (static_cast<double>(run_count_) / count) - 1,
+               failure_count_.load());
     check_records();
   }
 
@@ -130,6 +132,7 @@ class Benchmark {
 
   void run_client(int client_index, Clock::time_point start) {
     std::mt19937_64 random(std::random_device{}());
+    const bool is_measured = !arguments_.has_north_clients || client_index % 2 == 0;
     const auto end = start + std::chrono::duration<double>(arguments_.duration_seconds);
     for (Clock::time_point time = start; Clock::now() < end;) {
       if (arguments_.rate > 0) {
@@ -139,17 +142,16 @@ class Benchmark {
       }
       const Clock::time_point call_time = Clock::now();
       const uint64_t index = keys_.draw_index(random);
-      const auto result = client_.run_transaction(
-          [&](BlockingTransaction& transaction) {
-            ++run_count_;
-            return takes_stock() ? take_stock(transaction, client_index, random)
-                                 : update_record(transaction, index);
-          },
-          {}, {.timeout = 30s});
-      if (!result) {
-        ++failure_count_;
-        continue;
-      }
+      const auto result = (is_measured ? client_ : north_client_)
+                              .run_transaction(
+                                  [&](BlockingTransaction& transaction) {
+                                    run_count_ += is_measured ? 1 : 0;
+                                    return takes_stock() ? take_stock(transaction, client_index, random)
+                                                         : update_record(transaction, index);
+                                  },
+                                  {}, {.timeout = 30s});
+      ++(result ? commit_count_ : failure_count_);
+      if (!is_measured) continue;
       const std::scoped_lock lock(mutex_);
       latencies_ms_.push_back(std::chrono::duration<double, std::milli>(Clock::now() - call_time).count());
     }
@@ -165,14 +167,16 @@ class Benchmark {
       return {};
     };
     TWINSTORE_CHECK(client_.scan(request, count_writes, {.timeout = 30s}));
-    TWINSTORE_CHECK(write_count == (arguments_.workload == "read" ? 0 : latencies_ms_.size()));
+    TWINSTORE_CHECK(write_count == (arguments_.workload == "read" ? 0 : commit_count_.load()));
   }
 
   const Arguments& arguments_;
   BlockingClient& client_;
+  BlockingClient& north_client_;
   const std::string run_id_;
   const ZipfDistribution keys_;
   std::atomic<uint64_t> run_count_ = 0;
+  std::atomic<uint64_t> commit_count_ = 0;
   std::atomic<uint64_t> failure_count_ = 0;
   std::mutex mutex_;
   std::vector<double> latencies_ms_;
@@ -186,8 +190,11 @@ void run_benchmark(const Arguments& arguments) {
   ReadRewriter http_client(make_http_client(loop, tls), arguments.reads_owners);
   Client core(loop, http_client, config);
   BlockingClient client(core);
+  config.home_site = "north";
+  Client north_core(loop, http_client, config);
+  BlockingClient north_client(north_core);
   const std::jthread loop_thread([&] { loop.run(); });
-  Benchmark benchmark(arguments, client);
+  Benchmark benchmark(arguments, client, north_client);
   benchmark.load_records();
   benchmark.measure();
   loop.stop();
@@ -205,6 +212,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): a faile
       ->check(CLI::IsMember({"update", "read", "stock-first", "stock-random", "stock-per-counter"}));
   app.add_option("--keyspace", arguments.keyspace);
   app.add_flag("--read-owners", arguments.reads_owners, "Instead of the nearest copy");
+  app.add_flag("--north-clients", arguments.has_north_clients, "Half are in the north, and are not measured");
   app.add_option("--clients", arguments.client_count)->check(CLI::PositiveNumber);
   app.add_option("--keys", arguments.key_count)->check(CLI::PositiveNumber);
   app.add_option("--zipf", arguments.zipf_exponent, "0 is uniform");

@@ -34,8 +34,9 @@ struct CommitLimits {
   // A larger transaction is not sent to a partner, since more of its values would cross the link.
   size_t max_partner_bytes = 64 << 10;
 
-  // A record with a more recent write is read from its owner, because a copy is likely to lack the next one.
-  std::chrono::microseconds recent_write_period = std::chrono::seconds(1);
+  // A node reads a record from its owner for this long after it has received a write of it. A copy has the
+  // write's entry by then.
+  std::chrono::microseconds recent_write_period = std::chrono::milliseconds(200);
 };
 
 }  // namespace twinstore

@@ -179,8 +179,8 @@ void HostedRecordVolume::handle_scan_read(NodeId sender, const wire::ScanRead& r
 
 void HostedRecordVolume::handle_copy_read(NodeId sender, wire::CopyRead& read) {
   const bool is_usable = get_replication().is_in_sync() && !is_suspended() && !may_be_outvoted(read.volume());
-  serve_copy_read(get_node(), services_.clock, is_usable ? &get_replication().get_replica() : nullptr,
-                  lifetime_.make_token(), sender, std::move(read));
+  serve_copy_read(get_node(), is_usable ? &get_replication().get_replica() : nullptr, lifetime_.make_token(),
+                  sender, std::move(read));
 }
 
 void HostedRecordVolume::handle_snapshot_transfer(const wire::SnapshotTransfer& transfer) {

@@ -83,7 +83,9 @@ Result<> validate_fields(const ClusterMap& map, const v1::ScanRequest& request) 
   for (const auto& [field, text] :
        {std::pair("prefix", &request.prefix()), std::pair("startKey", &request.start_key()),
         std::pair("endKey", &request.end_key())}) {
-    if (text->size() > kMaxKeyBytes && request.outcome_keyspace().empty()) {
+    // A page's nextStartKey may be a key and U+0000.
+    const size_t size = text->size() - (text->ends_with('\0') ? 1 : 0);
+    if (size > kMaxKeyBytes && request.outcome_keyspace().empty()) {
       return make_error(ErrorCode::kInvalidArgument, "{} has {} bytes; the limit is {}", field, text->size(),
                         kMaxKeyBytes);
     }
@@ -164,7 +166,8 @@ Result<> join_shared_snapshot(const ClusterMap& map, const v1::ScanRequest& requ
   const auto has_request_prefix = [&](const std::string& prefix) {
     return request.prefix().starts_with(prefix);
   };
-  if (position.next_key().empty() && (request.release_snapshot() || request.renew_snapshot())) {
+  if (position.next_key().empty() && request.prefix().empty() &&
+      (request.release_snapshot() || request.renew_snapshot())) {
     plan = std::move(*whole);
   } else if (std::ranges::any_of(position.snapshot_prefixes(), has_request_prefix)) {
     const std::set<VolumeId> volumes(plan.volumes.begin(), plan.volumes.end());

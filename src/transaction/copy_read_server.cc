@@ -46,15 +46,14 @@ bool may_have_unapplied_write(const Replica& replica, const wire::CopyRead& read
 
 class CopyReadCall : public std::enable_shared_from_this<CopyReadCall> {
  public:
-  CopyReadCall(const NodeContext& context, HybridClock& clock, Replica& replica,
-               CancellationToken cancellation, NodeId sender, wire::CopyRead read)
+  CopyReadCall(const NodeContext& context, Replica& replica, CancellationToken cancellation, NodeId sender,
+               wire::CopyRead read)
       : context_(context),
         cells_(replica.get_cells()),
         cancellation_(std::move(cancellation)),
         sender_(sender),
         read_(std::move(read)),
-        max_final_version_(replica.get_state_machine().get_min_later_version()),
-        min_recent_version_(clock.generate_timestamp() - context.commit_limits.recent_write_period / 1us) {}
+        max_final_version_(replica.get_state_machine().get_min_later_version()) {}
 
   void start() {
     if (!read_.keys().empty()) return read_records({read_.keys().begin(), read_.keys().end()});
@@ -103,8 +102,7 @@ class CopyReadCall : public std::enable_shared_from_this<CopyReadCall> {
 
   void handle_head(v1::Record& record, const RecordHead& head) {
     bytes_ += head.cell_bytes;
-    if (is_refused_ || bytes_ > MemoryBudget::kSmallBytes || head.version > min_recent_version_)
-      return refuse();
+    if (is_refused_ || bytes_ > MemoryBudget::kSmallBytes) return refuse();
     // An add below this version may follow in the log. It would change the value, and keep the version (R3).
     if (head.kind == v1::Value::kInteger && head.version > max_final_version_) {
       TWINSTORE_PROBE("read.refuse_unsettled_sum");
@@ -143,7 +141,6 @@ class CopyReadCall : public std::enable_shared_from_this<CopyReadCall> {
   const wire::CopyRead read_;
   // The copy had applied every commit up to this timestamp before it read any record.
   const Timestamp max_final_version_;
-  const Timestamp min_recent_version_;
   wire::CopyReadReply reply_;
   size_t pending_count_ = 0;
   size_t bytes_ = 0;
@@ -152,15 +149,15 @@ class CopyReadCall : public std::enable_shared_from_this<CopyReadCall> {
 
 }  // namespace
 
-void serve_copy_read(const NodeContext& context, HybridClock& clock, Replica* replica,
-                     const CancellationToken& cancellation, NodeId sender, wire::CopyRead read) {
+void serve_copy_read(const NodeContext& context, Replica* replica, const CancellationToken& cancellation,
+                     NodeId sender, wire::CopyRead read) {
   const NodeId owner = replica == nullptr ? 0 : context.map.find_owner_node(read.volume());
   // Without contact to the owner, this copy's map may lack a salvage, which changes sums.
   if (owner == 0 || context.leases.get_unreachable_duration(owner) > 0ns ||
       !replica->get_cells().is_exact() || !has_all_keys(context.map, read) ||
       may_have_unapplied_write(*replica, read))
     return send_refusal(context, sender, read);
-  std::make_shared<CopyReadCall>(context, clock, *replica, cancellation, sender, std::move(read))->start();
+  std::make_shared<CopyReadCall>(context, *replica, cancellation, sender, std::move(read))->start();
 }
 
 }  // namespace twinstore

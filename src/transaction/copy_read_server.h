@@ -1,7 +1,6 @@
 #pragma once
 
 #include "replication/replica.h"
-#include "transaction/hybrid_clock.h"
 
 namespace twinstore {
 
@@ -16,7 +15,7 @@ bool holds_for_all_keys(const wire::CopyRead& read, const auto& predicate) {
 // Answers `read` from the applied records of `replica`, which is in sync, and refuses it if that is null.
 // Each record had the returned value for as long as it had the returned version, so a condition on that
 // version validates it (R3). No reply is sent after the cancellation, which must precede the replica's end.
-void serve_copy_read(const NodeContext& context, HybridClock& clock, Replica* replica,
-                     const CancellationToken& cancellation, NodeId sender, wire::CopyRead read);
+void serve_copy_read(const NodeContext& context, Replica* replica, const CancellationToken& cancellation,
+                     NodeId sender, wire::CopyRead read);
 
 }  // namespace twinstore

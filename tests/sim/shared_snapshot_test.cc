@@ -134,6 +134,8 @@ TEST_F(SharedSnapshotTest, PrefixesOfSeveralKeyspacesKeepOneStateThroughASiteLos
   scan.set_page_token(read_page(scan).value().next_page_token());
   scan.set_release_snapshot(true);
   ASSERT_TRUE(read_page(scan));
+  scan.set_page_token(token);
+  ASSERT_TRUE(read_page(scan));
   cut_power(get_cluster().list_peers(kNorth));
   for (int round = 0; round < 2; ++round, run_for(40s))
     EXPECT_EQ(read_page(make_scan("south/{l}/", token)).value().records_size(), 3);

@@ -54,7 +54,7 @@ class TransactionFunctionTest : public ScenarioTest {
     return description;
   }
 
-  // Until the copies have every write, and no record counts as recent.
+  // Until the copies have applied every write.
   void wait_for_copies() { run_for(2s); }
 
   FaultId hold_volume_appends() {
@@ -120,6 +120,27 @@ TEST_F(TransactionFunctionTest, ReadingTheOwnCommitNeedsNoRetry) {
   EXPECT_EQ(run_count, 30);
 }
 
+TEST_F(TransactionFunctionTest, HeadOfAQueueIsReadInOneRoundTripBehindRecentDeletions) {
+  v1::CommitRequest fill;
+  v1::CommitRequest removal;
+  for (int index = 100; index < 400; ++index) add_put(fill, kPrefix + std::to_string(index), "x");
+  for (int index = 100; index < 300; ++index) add_delete(removal, kPrefix + std::to_string(index));
+  ASSERT_TRUE(is_committed(get_scenario().commit(fill)));
+  run_for(20s);
+  ASSERT_TRUE(is_committed(get_scenario().commit(removal)));
+  const auto read_count =
+      count_messages([](const Message& message) { return message.has_owner_scan_reply(); });
+  v1::ScanRequest request;
+  request.set_prefix(kPrefix);
+  request.set_limit(1);
+  request.set_single_page(true);
+  run_program([&](BlockingClient& client) {
+    const auto page = client.scan_page(request, {.node_affinity = 0}, [](const Error&) { return false; });
+    EXPECT_EQ(page.value().records(0).key(), "north/{c1}/300");
+  });
+  EXPECT_EQ(*read_count, 1);
+}
+
 TEST_F(TransactionFunctionTest, CopyLeavesRecentWritesAndLargeValuesToTheOwner) {
   NodeId node = 4;
   while (is_member(node)) ++node;
@@ -139,7 +160,7 @@ TEST_F(TransactionFunctionTest, CopyLeavesRecentWritesAndLargeValuesToTheOwner) 
   // The copy has the entry, and does not know yet that it has committed.
   run_for(150ms);
   EXPECT_EQ(describe_read(kKey), "1 from owner");
-  run_for(600ms);
+  run_for(100ms);
   EXPECT_EQ(describe_read(kKey), "1 from owner");
   ASSERT_TRUE(put_text(std::string(100'000, 'x'), "north/photo"));
   wait_for_copies();
