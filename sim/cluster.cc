@@ -297,8 +297,11 @@ ClientConfig Cluster::make_client_config(SiteId site, const std::vector<NodeId>&
 }
 
 Client& Cluster::add_client(SiteId site, const std::vector<NodeId>& nodes, ClientOptions options) {
-  const ClientConfig config = make_client_config(site, nodes);
   options.route_to_owners &= nodes.empty();
+  return add_configured_client(site, make_client_config(site, nodes), std::move(options));
+}
+
+Client& Cluster::add_configured_client(SiteId site, const ClientConfig& config, ClientOptions options) {
   Office& office = *offices_.emplace_back(new Office{.machine = {world_, 0, config.office, site}});
   office.machine.start_process();
   return office.client.emplace(office.machine, http_network_.add_client(office.machine), config, options);

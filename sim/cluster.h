@@ -109,6 +109,7 @@ class Cluster {
   // A client with an admin token, in an office near `site`. It contacts only `nodes`, or all if that is
   // empty. It is valid for the cluster's lifetime.
   Client& add_client(SiteId site, const std::vector<NodeId>& nodes = {}, ClientOptions options = {});
+  Client& add_configured_client(SiteId site, const ClientConfig& config, ClientOptions options);
   // The configuration of such a client.
   [[nodiscard]] ClientConfig make_client_config(SiteId site, const std::vector<NodeId>& nodes = {}) const;
 

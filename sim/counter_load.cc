@@ -1,5 +1,7 @@
 #include "sim/counter_load.h"
 
+#include "common/check.h"
+#include "common/token.h"
 #include "sim/requests.h"
 
 namespace twinstore::sim {
@@ -134,8 +136,27 @@ void CounterLoad::run_transaction(RecordingClient& client, const std::vector<std
       });
 }
 
+void CounterLoad::add_lookup_agency(const std::string& role, int client_count) {
+  v1::CreateTokenRequest request;
+  request.mutable_token()->set_name("agency");
+  request.mutable_token()->set_role(role);
+  request.mutable_token()->set_highest_priority("counter");
+  request.set_hash(hash_token("agency"));
+  TWINSTORE_CHECK(scenario_.wait_for_call<v1::ChangeResponse>([&](auto done) {
+    clients_.front()->get_client().call_admin<v1::ChangeResponse>("CreateToken", request, {}, done);
+  }));
+  Cluster& cluster = scenario_.get_cluster();
+  for (int index = 0; index < client_count; ++index) {
+    ClientConfig config = cluster.make_client_config(index % 2);
+    config.token = "agency";
+    agency_clients_.emplace_back(cluster, scenario_.get_history(),
+                                 cluster.add_configured_client(index % 2, config, {}));
+  }
+}
+
 void CounterLoad::start_lookup(const Finish& finish) {
-  RecordingClient& client = *random_.choose(clients_);
+  RecordingClient& client =
+      agency_clients_.empty() ? *random_.choose(clients_) : random_.choose(agency_clients_);
   const std::string keyspace = draw_keyspace();
   client.get({options_.shared_key_count > 0
                   ? draw_shared_key(options_.lookup_skew)

@@ -62,6 +62,8 @@ class CounterLoad {
   // if set, returns true. The result keeps its address.
   const Phase& run_phase(const ByKind<double>& rates, Duration duration,
                          const std::function<bool()>& is_done = nullptr);
+  // Further lookups come from the clients of another agency, with a token of `role`.
+  void add_lookup_agency(const std::string& role, int client_count);
   [[nodiscard]] ClientStatistics sum_client_statistics() const;
   // The commits per second while `client_count` clients each start a transaction when their last has ended.
   double measure_capacity(int client_count, Duration duration);
@@ -94,6 +96,7 @@ class CounterLoad {
   Random& random_;
   const CounterLoadOptions options_;
   std::vector<RecordingClient*> clients_;
+  std::deque<RecordingClient> agency_clients_;
   std::deque<Phase> phases_;
   // Receives the successes that end now. Null between phases.
   Phase* current_phase_ = nullptr;

@@ -173,26 +173,34 @@ AdmissionController::AdmissionController(AdmissionLaw law, Runtime& runtime, Loa
       turn_(runtime, load),
       classes_{{{runtime, nullptr}, {runtime, &turn_}, {runtime, &turn_}}} {}
 
+bool AdmissionController::do_reads_compete() {
+  return runtime_.get_load().queueing_delay > kMaxIdleLoopDelay ||
+         get_counter_window(RequestKind::kRead).get_mean_latency() > kMaxIdleReadLatency;
+}
+
 bool AdmissionController::must_refuse(const AdmissionRequest& request) {
   ClassState& state = get_class(request.priority);
   const bool is_commit = request.kind == RequestKind::kCommit;
   if (request.priority != WorkClass::kCounter)
     return load_.must_refuse_background_work() || state.get_window(is_commit).is_queue_full();
   if (state.counts.active_count >= kMaxCounterCount) return true;
+  if (request.is_lookup) {
+    return !lookup_limiter_.try_admit_lookup() ||
+           (!is_limiting_lookups() &&
+            get_counter_window(request.kind).check_overload(request.office, kReadQueueWindowCount));
+  }
   CounterWindow& commits = get_counter_window(RequestKind::kCommit);
   // If reads share the bottleneck, a transaction is refused at its read, before any work is spent on it.
-  const bool do_reads_compete =
-      runtime_.get_load().queueing_delay > kMaxIdleLoopDelay ||
-      get_counter_window(RequestKind::kRead).get_mean_latency() > kMaxIdleReadLatency;
+  const bool is_bottleneck_shared = do_reads_compete();
   if (is_commit) {
     if (commits.check_overload(request.office,
-                               do_reads_compete ? kCommitQueueWindowCount : kLoneCommitQueueWindowCount))
+                               is_bottleneck_shared ? kCommitQueueWindowCount : kLoneCommitQueueWindowCount))
       return true;
     commit_forecast_.record_commit();
     return false;
   }
-  if ((do_reads_compete && commits.check_overload(request.office, kReadQueueWindowCount,
-                                                  commit_forecast_.get_expected_count())) ||
+  if ((is_bottleneck_shared && commits.check_overload(request.office, kReadQueueWindowCount,
+                                                      commit_forecast_.get_expected_count())) ||
       get_counter_window(request.kind).check_overload(request.office, kReadQueueWindowCount))
     return true;
   commit_forecast_.record_read();
@@ -203,6 +211,8 @@ Result<std::shared_ptr<AdmissionController::Ticket>> AdmissionController::admit(
     const AdmissionRequest& request) {
   const bool is_refused = is_enabled_ && must_refuse(request);
   if (request.priority == WorkClass::kCounter) ++(is_refused ? refused_head_count_ : admitted_head_count_);
+  if (!is_refused && request.priority == WorkClass::kCounter && !request.is_lookup)
+    lookup_limiter_.record_transaction_request();
   if (is_refused) {
     ++get_class(request.priority).counts.refused_count;
     return tl::unexpected(make_refusal(request.priority));
@@ -281,6 +291,7 @@ bool AdmissionController::has_waiting_counters() const {
 void AdmissionController::adjust(Duration elapsed) {
   if (elapsed <= 0ns) return;
   adjust_counter_windows(elapsed);
+  lookup_limiter_.adjust(elapsed, load_.must_background_work_yield() && do_reads_compete());
   adjust_retry_delay(elapsed);
   release_stalled_writes();
   turn_.adjust();

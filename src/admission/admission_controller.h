@@ -7,6 +7,7 @@
 #include "admission/commit_forecast.h"
 #include "admission/counter_window.h"
 #include "admission/latency_counts.h"
+#include "admission/lookup_limiter.h"
 #include "admission/work_window.h"
 #include "common/control_options.h"
 #include "common/result.h"
@@ -22,6 +23,8 @@ struct AdmissionRequest {
   std::string_view office;
   RequestKind kind = RequestKind::kRead;
   Time deadline = Time::max();
+  // Its token cannot write, so it is part of no transaction.
+  bool is_lookup = false;
 };
 
 // Decides whether and when this node starts a client request (docs/admission.md). A small counter request
@@ -118,6 +121,7 @@ class AdmissionController {
   [[nodiscard]] bool is_refusing_counters() const;
   // Whether a CounterWindow is at LoadStage::kSaturated or above.
   [[nodiscard]] bool is_saturated() const;
+  [[nodiscard]] bool is_limiting_lookups() const { return lookup_limiter_.is_limiting(); }
   // Whether counters wait for a window. This comes before any is refused.
   [[nodiscard]] bool has_waiting_counters() const;
   // The counters' fraction of recently admitted work; 1 if there was none.
@@ -144,6 +148,7 @@ class AdmissionController {
 
   ClassState& get_class(WorkClass priority) { return classes_[static_cast<size_t>(priority)]; }
   CounterWindow& get_counter_window(RequestKind kind) { return counter_windows_[static_cast<size_t>(kind)]; }
+  [[nodiscard]] bool do_reads_compete();
   bool must_refuse(const AdmissionRequest& request);
   Error make_refusal(WorkClass priority);
   void start_waiting_requests(WorkClass priority);
@@ -163,6 +168,7 @@ class AdmissionController {
   // By RequestKind.
   std::array<CounterWindow, 3> counter_windows_;
   CommitForecast commit_forecast_;
+  LookupLimiter lookup_limiter_;
   // Of counters: what a refusal tells the client, and the decisions of admit() since the last adjustment.
   Duration retry_delay_;
   int admitted_head_count_ = 0;

@@ -270,7 +270,8 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::refuse_request(
   if (!error.depends_on_map) {
     HttpResponse response = make_error_response(error);
     // Only admission control refuses a request as busy from its headers.
-    if (error.code == ErrorCode::kResourceExhausted && admission_.is_refusing_counters())
+    if (error.code == ErrorCode::kResourceExhausted &&
+        (admission_.is_refusing_counters() || admission_.is_limiting_lookups()))
       response.headers.emplace_back(kOverloadedHeader, "true");
     return tl::unexpected(monitor_.finish_trace(*trace, std::move(response)));
   }
@@ -366,7 +367,8 @@ Result<ApiService::CallPointer> ApiService::admit_call(const HttpRequest& head, 
   if (backend_.is_suspended()) return make_error(ErrorCode::kUnavailable, "this node is suspended");
   AdmissionRequest request{.priority = call->context.priority,
                            .office = get_office(head.headers, *call->credential),
-                           .deadline = call->context.deadline};
+                           .deadline = call->context.deadline,
+                           .is_lookup = !can_write(*call->credential)};
   if (route.handler == &ApiService::handle_commit || route.handler == &ApiService::handle_put_outcomes)
     request.kind = RequestKind::kCommit;
   if (route.handler == &ApiService::handle_scan || route.handler == &ApiService::handle_read_changes)
