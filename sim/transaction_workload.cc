@@ -9,6 +9,9 @@ namespace {
 constexpr std::string_view kFunctionError = "the function refuses";
 // The Workload's scans also require that these total zero.
 constexpr std::string_view kAccountPrefix = "/a-";
+// A key with it is inserted once and deleted once, so the history checker can order each read of its absence.
+constexpr char kInsertMarker = '+';
+constexpr Duration kRoundInterval = 100ms;
 
 v1::CommitResponse make_response(v1::Outcome outcome) {
   v1::CommitResponse response;
@@ -51,6 +54,8 @@ struct TransactionWorkload::FunctionCall {
 
   std::string prefix;
   Time start{};
+  // If set, the function only scans `prefix`, and inserts a key with this one.
+  std::string insert_prefix;
   // Of the latest run: its reads as conditions, and its mutations.
   v1::CommitRequest seen;
   v1::ScanResponse records;
@@ -82,12 +87,14 @@ TransactionWorkload::TransactionWorkload(Scenario& scenario, TransactionWorkload
 }
 
 void TransactionWorkload::schedule_call(RecordingClient& client) {
-  client.get_client().get_runtime().schedule(random_.draw_duration(0ns, options_.max_think_time), [this,
-                                                                                                   &client] {
-    if (is_stopped_) return;
-    if (random_.draw_chance(options_.report_probability)) return start_report(client);
-    random_.draw_chance(options_.blind_write_probability) ? write_blindly(client) : start_transaction(client);
-  });
+  client.get_client().get_runtime().schedule(
+      random_.draw_duration(0ns, options_.max_think_time), [this, &client] {
+        if (is_stopped_) return;
+        if (random_.draw_chance(options_.report_probability)) return start_report(client);
+        if (random_.draw_chance(options_.blind_write_probability)) return write_blindly(client);
+        random_.draw_chance(0.3) ? join_insert_round(client)
+                                 : start_transaction(client, {.prefix = draw_prefix()});
+      });
 }
 
 std::string TransactionWorkload::draw_prefix() {
@@ -103,7 +110,12 @@ std::string TransactionWorkload::draw_key(const std::string& prefix) {
 v1::CommitRequest TransactionWorkload::draw_mutations(const std::string& prefix) {
   v1::CommitRequest request;
   for (int64_t count = random_.draw_integer(1, 2); count > 0; --count) {
-    const std::string key = draw_key(random_.draw_chance(0.6) ? prefix : draw_prefix());
+    const std::string key = draw_key(random_.draw_chance(0.4) ? prefix : draw_prefix());
+    if (random_.draw_chance(0.4)) {
+      ++id_count_;
+      add_put(request, fmt::format("{}{}{}", key, kInsertMarker, id_count_), fmt::format("f{}", id_count_));
+      continue;
+    }
     if (std::ranges::count(request.mutations(), key, &v1::Mutation::key) > 0) continue;
     const bool is_counter = key[key.rfind('/') + 1] == 'c';
     if (random_.draw_chance(is_counter ? 0.1 : 0.45)) {
@@ -136,14 +148,27 @@ void TransactionWorkload::write_blindly(RecordingClient& client) {
   client.commit(request, draw_call_options(), [this, &client](const auto&) { schedule_call(client); });
 }
 
-void TransactionWorkload::start_transaction(RecordingClient& client) {
-  const auto call = std::make_shared<FunctionCall>(draw_prefix(), world_.now());
+// The clients that choose one round start together, so that two volumes get their locks in opposite orders.
+void TransactionWorkload::join_insert_round(RecordingClient& client) {
+  const int64_t round = (world_.now() / kRoundInterval) + 1;
+  world_.schedule((round * kRoundInterval) - world_.now(), [this, &client, round] {
+    const auto draw_round_prefix = [&] {
+      return fmt::format("{}/{{round{}}}/", random_.choose(cluster_.get_options().keyspaces).name, round);
+    };
+    start_transaction(client, {.prefix = draw_round_prefix(), .insert_prefix = draw_round_prefix()});
+  });
+}
+
+void TransactionWorkload::start_transaction(RecordingClient& client, FunctionCall plan) {
+  const auto call = std::make_shared<FunctionCall>(std::move(plan));
+  call->start = world_.now();
   TransactionName name;
   if (random_.draw_chance(0.5)) name = {fmt::format("function{}", ++id_count_), draw_key(call->prefix)};
   const auto run_function = [this, call](TransactionContext& context, Completion<> done) {
     if (call->operation)
       history_.finish_commit(*call->operation, make_response(v1::OUTCOME_CONDITION_FAILED), world_.now());
-    *call = {.prefix = call->prefix, .start = call->start};
+    *call = {.prefix = call->prefix, .start = call->start, .insert_prefix = call->insert_prefix};
+    if (!call->insert_prefix.empty()) return scan_and_insert(call, context, std::move(done));
     read_next(call, context, static_cast<int>(random_.draw_integer(1, 3)), std::move(done));
   };
   run_transaction(client.get_client(), run_function, name, draw_call_options(),
@@ -151,6 +176,19 @@ void TransactionWorkload::start_transaction(RecordingClient& client) {
                     record_result(*call, result);
                     schedule_call(client);
                   });
+}
+
+void TransactionWorkload::scan_and_insert(const std::shared_ptr<FunctionCall>& call,
+                                          TransactionContext& context, Completion<> done) {
+  v1::ScanRequest scan;
+  scan.set_prefix(call->prefix);
+  context.scan(scan, [=, this, &context](const Result<TransactionContext::Records>& records) {
+    if (!records) return done(tl::unexpected(records.error()));
+    call->add_scan(scan, *records);
+    ++id_count_;
+    add_put(call->seen, call->insert_prefix + std::to_string(id_count_), fmt::format("f{}", id_count_));
+    write_mutations(*call, context, done);
+  });
 }
 
 void TransactionWorkload::read_next(const std::shared_ptr<FunctionCall>& call, TransactionContext& context,
@@ -178,6 +216,15 @@ void TransactionWorkload::finish_function(FunctionCall& call, TransactionContext
   if (random_.draw_chance(0.15)) return done(make_error(ErrorCode::kNotFound, "{}", kFunctionError));
   if (random_.draw_chance(0.15)) return done({});
   *call.seen.mutable_mutations() = draw_mutations(call.prefix).mutations();
+  for (const v1::Record& record : call.records.records()) {
+    if (record.key().find(kInsertMarker) != std::string::npos && random_.draw_chance(0.5))
+      add_delete(call.seen, record.key());
+  }
+  write_mutations(call, context, done);
+}
+
+void TransactionWorkload::write_mutations(FunctionCall& call, TransactionContext& context,
+                                          const Completion<>& done) {
   for (const v1::Mutation& mutation : call.seen.mutations()) {
     if (mutation.has_put()) context.put(mutation.key(), mutation.put());
     if (mutation.has_delete_()) context.remove(mutation.key());

@@ -35,10 +35,14 @@ class TransactionWorkload {
 
   void schedule_call(RecordingClient& client);
   void write_blindly(RecordingClient& client);
-  void start_transaction(RecordingClient& client);
+  void join_insert_round(RecordingClient& client);
+  void start_transaction(RecordingClient& client, FunctionCall plan);
+  void scan_and_insert(const std::shared_ptr<FunctionCall>& call, TransactionContext& context,
+                       Completion<> done);
   void read_next(const std::shared_ptr<FunctionCall>& call, TransactionContext& context, int remaining_count,
                  Completion<> done);
   void finish_function(FunctionCall& call, TransactionContext& context, const Completion<>& done);
+  void write_mutations(FunctionCall& call, TransactionContext& context, const Completion<>& done);
   void record_result(FunctionCall& call, const Result<v1::CommitResponse>& result);
   void start_report(RecordingClient& client);
   void continue_report(const std::shared_ptr<Report>& report, v1::ScanRequest request);
