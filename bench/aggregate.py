@@ -12,7 +12,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import replace
 from pathlib import Path
-from typing import Any
 
 from lab_cluster import add_lab_options
 from processes import BenchError, run_command
@@ -20,7 +19,6 @@ from systems import Environment, start_postgresql, start_twinstore
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "clients/python"))
 from twinstore import Client, ClientConfig, Put
-from twinstore.dispatcher import Dispatcher
 
 BATCH_COUNT = 5000
 KEYSPACES = ("north", "south")
@@ -39,26 +37,13 @@ def load_twinstore(config: ClientConfig, row_count: int) -> None:
         list(executor.map(load_batch, range(0, row_count, BATCH_COUNT)))
 
 
-def aggregate_twinstore(dispatcher: Dispatcher) -> tuple[float, int, int]:
+def aggregate_twinstore(client: Client) -> tuple[float, int, int]:
     """Returns the seconds, the count and the sum of both keyspaces' receipts, in one snapshot."""
-
-    def scan(**request: object) -> dict[str, Any]:
-        return dispatcher.call_method("RecordService/Scan", request, 30)
-
-    def aggregate_prefix(prefix: str) -> dict[str, str]:
-        page = {"nextPageToken": token}
-        while page["nextPageToken"]:
-            page = scan(prefix=prefix, aggregate=True, pageToken=page["nextPageToken"])
-        totals: dict[str, str] = page["totals"]
-        return totals
-
     start_time = time.monotonic()
     prefixes = [f"{keyspace}/receipt/" for keyspace in KEYSPACES]
-    token = scan(snapshotPrefixes=prefixes)["snapshotToken"]
-    parts = [aggregate_prefix(prefix) for prefix in prefixes]
-    scan(pageToken=token, releaseSnapshot=True)
-    count, total = (sum(int(part[name]) for part in parts) for name in ("recordCount", "sum"))
-    return time.monotonic() - start_time, count, total
+    with client.open_snapshot(prefixes) as snapshot:
+        parts = [snapshot.aggregate(prefix) for prefix in prefixes]
+    return time.monotonic() - start_time, sum(part.record_count for part in parts), sum(part.sum for part in parts)
 
 
 def main() -> None:
@@ -96,9 +81,9 @@ def main() -> None:
         )
         query = "select count(*), sum(amount) from receipts"
         parallel_settings = ("set max_parallel_workers_per_gather = 8", "set min_parallel_table_scan_size = 0")
-        dispatcher = Dispatcher(config, "batch")
+        client = stack.enter_context(Client(config, priority="batch", timeout=30))
         for _ in range(arguments.runs):
-            seconds, count, total = aggregate_twinstore(dispatcher)
+            seconds, count, total = aggregate_twinstore(client)
             output = run_sql(r"\timing on", query, *parallel_settings, query)
             if f"{count}|{total}" not in output.splitlines():
                 raise BenchError(f"Twinstore returns {count}|{total}, and PostgreSQL {output}")

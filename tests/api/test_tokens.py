@@ -40,6 +40,21 @@ class TokenTestCase(LabTestCase):
 
 
 class TokenTest(TokenTestCase):
+    def test_ranges_and_snapshots_stay_within_the_prefixes(self) -> None:
+        self.admin.commit([Put("north/{r1}/fee", 7), Put("south/{r1}/fee", 8), Put("north/{r2}/secret", 9)])
+        office = self.create_client("ranges", "--role writer --prefix north/{r1}/ --prefix south/{r1}/")
+        lines = self.run_command("aggregate north/{r1}/ south/{r1}/ --config ranges.json").splitlines()
+        self.assertEqual([line.split()[1:] for line in lines[1:]], [["1", "1", "7"], ["1", "1", "8"]])
+        for arguments in ("aggregate north/", "aggregate north/{r1}/ north/{r2}/"):
+            self.assertIn("not within one prefix", self.run_command(f"{arguments} --config ranges.json", 1))
+        put = "put north/{r1}/license x --config ranges.json --if-empty"
+        self.assertIn("outside the prefixes", self.run_command(put + " north/{r2}/", 1))
+        self.assertIn("south/{r1}/fee", self.run_command(put + " south/{r1}/", 2))
+        self.run_command(put + " north/{r1}/hold/")
+        with self.admin.open_snapshot(["north/"]) as snapshot:
+            request = {"prefix": "north/{r2}/", "aggregate": True, **snapshot._position}
+            self.assertEqual(self.get_error_code(lambda: office._scan_page(request)), "permission_denied")
+
     def test_helpers_of_two_keyspaces_may_share_an_id(self) -> None:
         for site in ("north", "south"):
             office = self.create_client(f"{site}-fees", f"--role writer --prefix {site}/fees/ --read-prefix state/")
