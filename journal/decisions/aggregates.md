@@ -31,3 +31,10 @@ PostgreSQL took about 60 ms in the first series and 40 in the second, so part of
 
 A cell costs about 0.3 us, mostly in RocksDB's iterators. A disk runs two background reads at once, and only the asking site's copies are read, so this smallest cluster uses four threads.
 With a snapshot of two prefixes it took 155 to 201 ms against 48 to 58, which **misses** the target of three times. [performance.md](../../docs/performance.md#reports) has the lab's default cluster.
+
+## Open
+
+- With 4 million records, the benchmark took 387 to 834 ms in two series. The same records on a lab without PostgreSQL beside it took 150 to 190 ms in one series, also on ten reserved cores. The cause is not known.
+  Other work loaded the machine's remaining cores throughout, and Twinstore needs all ten where PostgreSQL needs three.
+- The profile is flat. A bypass of `MergingCursor` for a single source would save about a tenth (estimated).
+- Reports yield by admission control and thread priority alone, and tripled the counters' p99 in a noisy series. Niceness ranks threads only within one process, so on shared cores one node's reads compete with another's event loop. Pausing the reads was not tried.
