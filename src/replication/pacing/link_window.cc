@@ -8,11 +8,11 @@ namespace {
 // A delay is a queue above the sum of this time, a fraction of the round trip and some variations. The
 // variation is bounded, so that the bursts of live data do not pass for jitter.
 constexpr Duration kMinThreshold = 500us;
-constexpr int kRoundTripDivisor = 8;
+constexpr int kRoundTripDivisor = 16;
 constexpr int kVariationFactor = 2;
 constexpr Duration kMaxVariation = 2ms;
 // A decrease leaves this share of the link free, so that the minimum round trip shows again.
-constexpr double kFreeShare = 0.08;
+constexpr double kFreeShare = 0.16;
 // What a decrease leaves at least. The first may be the answer to a burst that passes by itself.
 constexpr double kMinFirstDecreaseFactor = 0.8;
 constexpr double kMinDecreaseFactor = 0.5;
