@@ -3,8 +3,11 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include <optional>
 #include <thread>
 #include <utility>
+
+#include "disk/cpu_sharing.h"
 
 namespace twinstore {
 namespace {
@@ -49,7 +52,11 @@ void ThreadPool::run_worker(Task task) {
   std::ignore = set_cpu_affinity(cpus_);
   const auto worker = std::make_shared<Worker>();
   while (task) {
-    std::exchange(task, nullptr)();
+    {
+      std::optional<ScopedCpuSharing> sharing;
+      if (is_background_) sharing.emplace();
+      std::exchange(task, nullptr)();
+    }
     std::unique_lock lock(mutex_);
     if (is_reusable) {
       idle_workers_.push_back(worker);

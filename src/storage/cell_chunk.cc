@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "common/check.h"
+#include "disk/cpu_sharing.h"
 #include "disk/disk.h"
 #include "storage/encoding.h"
 #include "storage/log_format.h"
@@ -14,6 +15,8 @@ namespace twinstore {
 namespace {
 
 constexpr int kCompressionLevel = 1;
+// Compressed as one block, which takes about 100 us.
+constexpr size_t kBlockInputBytes = size_t{32} << 10;
 constexpr size_t kSampleBytes = 1024;
 // A value is compressed if its sample shrinks to this size.
 constexpr size_t kMaxCompressedSampleBytes = kSampleBytes / 8 * 7;
@@ -22,18 +25,54 @@ constexpr uint32_t kBypassFlag = uint32_t{1} << 31;
 // The size of the bypassed values, of the stored records and of the records, and the checksum.
 constexpr size_t kFooterBytes = 20;
 
-// Returns the compressed size, which is an error code if it exceeds `output`.
-size_t compress_bytes(std::string_view input, std::span<char> output) {
+ZSTD_CCtx* get_compressor() {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> kContext(ZSTD_createCCtx(),
                                                                                    &ZSTD_freeCCtx);
-  return ZSTD_compressCCtx(kContext.get(), output.data(), output.size(), input.data(), input.size(),
-                           kCompressionLevel);
+  return kContext.get();
+}
+
+// Appends one frame to `output`.
+void compress_records(std::string_view records, std::string& output) {
+  ZSTD_CCtx* context = get_compressor();
+  ZSTD_CCtx_reset(context, ZSTD_reset_session_and_parameters);
+  ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, kCompressionLevel);
+  ZSTD_CCtx_setPledgedSrcSize(context, records.size());
+  std::string block(ZSTD_compressBound(kBlockInputBytes), '\0');
+  while (!records.empty()) {
+    share_cpu();
+    const std::string_view input = records.substr(0, kBlockInputBytes);
+    ZSTD_inBuffer source{input.data(), input.size(), 0};
+    ZSTD_outBuffer target{block.data(), block.size(), 0};
+    records.remove_prefix(source.size);
+    TWINSTORE_CHECK(
+        ZSTD_compressStream2(context, &target, &source, records.empty() ? ZSTD_e_end : ZSTD_e_flush) == 0);
+    output.append(block.data(), target.pos);
+  }
+}
+
+// Returns whether `frame` is whole, and fills exactly `records`.
+bool decompress_records(std::string_view frame, std::span<char> records) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> kContext(ZSTD_createDCtx(),
+                                                                                   &ZSTD_freeDCtx);
+  ZSTD_DCtx_reset(kContext.get(), ZSTD_reset_session_only);
+  ZSTD_inBuffer source{frame.data(), frame.size(), 0};
+  ZSTD_outBuffer target{records.data(), records.size(), 0};
+  for (size_t end = 0; end < frame.size();) {
+    share_cpu();
+    source.size = end = std::min(frame.size(), end + (kBlockInputBytes / 2));
+    const size_t result = ZSTD_decompressStream(kContext.get(), &target, &source);
+    if (ZSTD_isError(result) != 0) return false;
+    if (result == 0) return source.pos == frame.size() && target.pos == records.size();
+  }
+  return false;
 }
 
 // Takes the sample from the middle, because a compressed image has a compressible header.
 bool is_compressible(std::string_view value) {
   std::array<char, kMaxCompressedSampleBytes> output;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  return ZSTD_isError(compress_bytes(value.substr(value.size() / 2, kSampleBytes), output)) == 0;
+  const std::string_view sample = value.substr(value.size() / 2, kSampleBytes);
+  return ZSTD_isError(ZSTD_compressCCtx(get_compressor(), output.data(), output.size(), sample.data(),
+                                        sample.size(), kCompressionLevel)) == 0;
 }
 
 using Fingerprint = uint16_t;
@@ -84,13 +123,9 @@ std::string ChunkWriter::finish(const ChunkRange& range) {
   const size_t value_bytes = chunk_.size();
   const size_t record_bytes = compresses_ ? records_.size() : 0;
   if (record_bytes != 0) {
-    const size_t max_size = ZSTD_compressBound(record_bytes);
-    const auto output = std::make_unique_for_overwrite<char[]>(max_size);  // NOLINT(modernize-avoid-c-arrays)
-    const size_t size = compress_bytes(records_, {output.get(), max_size});
-    TWINSTORE_CHECK(ZSTD_isError(size) == 0);
-    chunk_.reserve(value_bytes + size + fingerprints_.size() + range.start_key.size() +
-                   range.next_key.size() + (3 * kFooterBytes));
-    chunk_.append(output.get(), size);
+    chunk_.reserve(value_bytes + ZSTD_compressBound(record_bytes) + fingerprints_.size() +
+                   range.start_key.size() + range.next_key.size() + (3 * kFooterBytes));
+    compress_records(records_, chunk_);
   } else if (chunk_.empty()) {
     chunk_ = std::move(records_);
   } else {
@@ -128,10 +163,8 @@ Result<ChunkReader> ChunkReader::open(std::string_view chunk) {
 Result<> ChunkReader::read_cells(absl::FunctionRef<Result<>(const ChunkCell&)> visit) const {
   const auto buffer =
       std::make_unique_for_overwrite<char[]>(record_bytes_);  // NOLINT(modernize-avoid-c-arrays)
-  if (record_bytes_ != 0 && ZSTD_decompress(buffer.get(), record_bytes_, stored_records_.data(),
-                                            stored_records_.size()) != record_bytes_) {
+  if (record_bytes_ != 0 && !decompress_records(stored_records_, {buffer.get(), record_bytes_}))
     return make_damage_error("records that cannot be decompressed");
-  }
   ByteReader records(record_bytes_ == 0 ? stored_records_ : std::string_view(buffer.get(), record_bytes_));
   ByteReader values(bypassed_values_);
   std::optional<std::string_view> previous_key;

@@ -455,19 +455,24 @@ Result<> CellDatabase::truncate_space(CellSpace space, const std::string& start_
   return check_result(cursor->get_status());
 }
 
-Result<> CellDatabase::ingest_files(CellSpace space, GenerationFiles files, const ValueWriter* values,
-                                    std::span<const uint64_t> key_hashes) {
+Result<bool> CellDatabase::ingest_files(CellSpace space, GenerationFiles files, const ValueWriter* values,
+                                        std::span<const uint64_t> key_hashes,
+                                        const InheritedValues& inherited) {
   const std::lock_guard lock(write_mutex_);
+  if (!inherited.files.empty() && !values_.can_inherit_values(space)) return false;
   const auto generation = open_generation(space);
   TWINSTORE_TRY_IO(generation);
   TWINSTORE_TRY_IO(check_result((*generation)->flush()));
   if (values != nullptr) values_.add_values(space, *values, values->get_size(), key_hashes);
-  files.has_large_values = values != nullptr;
+  if (!inherited.files.empty())
+    TWINSTORE_TRY_IO(
+        check_result(values_.inherit_values({space.volume, space.generation - 1}, space, inherited)));
+  files.has_large_values = values != nullptr || !inherited.files.empty();
   TWINSTORE_TRY_IO(check_result((*generation)->ingest_files(std::move(files))));
   cell_cache_->apply_batch({.space = space, .dropped_generation = space.generation});
   expiring_keys_->remove_filters(space.volume, space.generation);
   update_compaction_debt();
-  return generations_->register_directory(**generation);
+  return generations_->register_directory(**generation).map([] { return true; });
 }
 
 Result<> CellDatabase::check_running() const {

@@ -134,9 +134,9 @@ class CellDatabase {
   // Deletes the cells of `space` from `start_key` on.
   Result<> truncate_space(CellSpace space, const std::string& start_key);
   // Adds the files durably. `space` has no cell in their range. `values` may be null; `key_hashes` are those
-  // of the keys of its values.
-  Result<> ingest_files(CellSpace space, GenerationFiles files, const ValueWriter* values,
-                        std::span<const uint64_t> key_hashes);
+  // of the keys of its values. Returns false, and changes nothing, if `space` cannot inherit values any more.
+  Result<bool> ingest_files(CellSpace space, GenerationFiles files, const ValueWriter* values,
+                            std::span<const uint64_t> key_hashes, const InheritedValues& inherited);
   // Call after tables have changed, or Generation::set_compaction_blocked().
   void update_compaction_debt();
   // Whether the tables have changed since the previous call.

@@ -1,5 +1,6 @@
 #include "storage/cell_export.h"
 
+#include "disk/cpu_sharing.h"
 #include "storage/cell_chunk.h"
 
 namespace twinstore {
@@ -7,8 +8,8 @@ namespace {
 
 // Bounds the number of tiny cells in a chunk.
 constexpr size_t kCellOverheadBytes = 9;
-// A large value that the receiver has counts with this fraction of its size. It is not read here, but the
-// receiver copies it, and fetches it after all if its base turns out to differ.
+// A large value that the receiver has counts with this fraction of its size. Neither side reads it, but
+// the receiver fetches it after all if its base turns out to differ.
 constexpr size_t kBaseValueDivisor = 8;
 
 // Copies drop their expired cells at different times, so a base may lack one that the source still has.
@@ -30,6 +31,7 @@ Result<ExportedCells> export_cells(CellDatabase& database, const CellExport& req
   ChunkWriter writer(request.compresses, request.max_bytes);
   ExportedCells result;
   for (size_t read_bytes = 0; cursor->is_valid() && read_bytes < request.max_bytes; cursor->advance()) {
+    share_cpu();
     const std::string_view key = cursor->get_cell_key();
     const std::string_view stored = cursor->get_value();
     const std::optional<ValueReference> reference = find_reference(key, stored);

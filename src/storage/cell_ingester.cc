@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "disk/cpu_sharing.h"
 #include "storage/generation.h"
 #include "storage/log_format.h"
 
@@ -29,6 +30,9 @@ struct CellIngester::Files {
   std::optional<ValueWriter> values;
   // Of the keys of `values`.
   std::vector<uint64_t> key_hashes;
+  InheritedValues inherited;
+  // From before the first inherited value was found, so that the base frees none of them.
+  std::unique_ptr<const ReadPins::Pin> base_pin;
   // Before compression.
   uint64_t byte_count = 0;
   std::string row_key{kCellKeyTag};
@@ -57,7 +61,7 @@ Result<CellIngester::Outcome> CellIngester::add_chunk(std::string_view chunk) {
   if (chunk.empty()) return files_ ? finish_files() : Outcome::kBuffered;
   const Result<ChunkReader> reader = ChunkReader::open(chunk);
   if (!reader) return reject_chunk(reader.error().message);
-  const ReadPins::Pin pin(database_.get_read_pins(), get_base_space());
+  auto pin = std::make_unique<const ReadPins::Pin>(database_.get_read_pins(), get_base_space());
   const Result<std::optional<BaseCells>> base = read_base_cells(*reader);
   TWINSTORE_TRY_IO(database_.check_result(base));
   if (!base->has_value()) return Outcome::kBaseDifferent;
@@ -71,7 +75,8 @@ Result<CellIngester::Outcome> CellIngester::add_chunk(std::string_view chunk) {
   Result<> read;
   const auto write_cells = [&] {
     ByteReader rows(base_cells.rows);
-    ValueReader values(database_.get_values().get_directory(), get_base_space());
+    ValueReader value_reader(database_.get_values().get_directory(), get_base_space());
+    ValueReader* values = base_cells.inherits_values ? nullptr : &value_reader;
     read = reader->read_cells([&](const ChunkCell& cell) {
       written = add_base_cells(rows, cell.key, values);
       return written = written.and_then([&] { return add_cell(cell); });
@@ -83,37 +88,49 @@ Result<CellIngester::Outcome> CellIngester::add_chunk(std::string_view chunk) {
     return reject_chunk("the disk has no room for it");
   TWINSTORE_TRY_IO(written);
   if (!read) return reject_chunk(read.error().message);
+  if (!files_->base_pin && !files_->inherited.files.empty()) files_->base_pin = std::move(pin);
   if (!range.is_last && !has_full_files()) return Outcome::kBuffered;
   return finish_files();
 }
 
 Result<std::optional<CellIngester::BaseCells>> CellIngester::read_base_cells(const ChunkReader& chunk) {
   BaseMatcher matcher = chunk.create_matcher();
-  BaseCells cells;
+  BaseCells cells{.inherits_values = database_.get_values().can_inherit_values(space_)};
   if (!matcher.expects_cell()) return cells;
   EncodedKeyRange range = get_tag_range(kCellKeyTag, chunk.get_range().start_key);
   if (!chunk.get_range().is_last) range.end = encode_row_key(kCellKeyTag, chunk.get_range().next_key);
   const std::unique_ptr<RowCursor> cursor = database_.create_cursor(get_base_space(), range);
   for (; cursor->is_valid() && matcher.expects_cell(); cursor->advance()) {
+    share_cpu();
     const std::string_view key = cursor->get_cell_key();
     const std::string_view stored = cursor->get_value();
     if (!matcher.try_match_cell(key, compute_cell_checksum(key, stored))) continue;
     append_sized_bytes(cells.rows, key);
     append_sized_bytes(cells.rows, stored);
     const std::optional<ValueReference> reference = find_reference(key, stored);
-    cells.byte_count += key.size() + (reference ? reference->extent.size : stored.size());
+    cells.byte_count +=
+        key.size() + (reference && !cells.inherits_values ? reference->extent.size : stored.size());
   }
   TWINSTORE_TRY_IO(cursor->get_status());
   return matcher.is_complete() ? std::optional(std::move(cells)) : std::nullopt;
 }
 
 Result<> CellIngester::add_base_cells(ByteReader& rows, std::optional<std::string_view> end_key,
-                                      ValueReader& values) {
+                                      ValueReader* values) {
   while (!rows.get_remainder().empty()) {
     if (end_key && ByteReader(rows).read_sized_bytes() >= *end_key) break;
     ChunkCell cell{.key = rows.read_sized_bytes(), .value = rows.read_sized_bytes()};
     if (const std::optional<ValueReference> reference = find_reference(cell.key, cell.value)) {
-      const Result<std::string_view> value = values.read_uncached(reference->extent);
+      if (values == nullptr) {
+        InheritedValues& inherited = files_->inherited;
+        inherited.files.insert(reference->extent.file);
+        inherited.byte_count += reference->extent.size;
+        inherited.key_hashes.push_back(compute_checksum(cell.key));
+        files_->byte_count += cell.key.size() + cell.value.size();
+        TWINSTORE_TRY_IO(add_reference(cell.key, cell.value, reference->extent));
+        continue;
+      }
+      const Result<std::string_view> value = values->read_uncached(reference->extent);
       TWINSTORE_TRY_IO(database_.check_result(value));
       cell = {cell.key, *value, reference->extent.checksum};
     }
@@ -127,6 +144,7 @@ bool CellIngester::has_full_files() const {
 }
 
 Result<> CellIngester::add_cell(const ChunkCell& cell) {
+  share_cpu();
   Files& files = *files_;
   files.byte_count += cell.key.size() + cell.value.size();
   files.row_key.replace(1, std::string::npos, cell.key);
@@ -143,8 +161,13 @@ Result<> CellIngester::add_cell(const ChunkCell& cell) {
       files.values->append(cell.value, cell.checksum != 0 ? cell.checksum : compute_checksum(cell.value));
   TWINSTORE_TRY_IO(extent);
   files.key_hashes.push_back(compute_checksum(cell.key));
-  TWINSTORE_TRY_IO(files.cells.add_row({files.row_key, encode_reference(*extent, cell.value)}));
-  return files.index.add_row({encode_row_key(kValueIndexTag, cell.key), encode_extent(*extent)});
+  return add_reference(cell.key, encode_reference(*extent, cell.value), *extent);
+}
+
+Result<> CellIngester::add_reference(std::string_view key, std::string_view stored,
+                                     const ValueExtent& extent) {
+  TWINSTORE_TRY_IO(files_->cells.add_row({encode_row_key(kCellKeyTag, key), stored}));
+  return files_->index.add_row({encode_row_key(kValueIndexTag, key), encode_extent(extent)});
 }
 
 Result<CellIngester::Outcome> CellIngester::finish_files() {
@@ -157,15 +180,23 @@ Result<CellIngester::Outcome> CellIngester::finish_files() {
 
 Result<IngestResult> CellIngester::ingest_files() {
   // Even after an error the database may refer to the value file.
-  const std::unique_ptr<Files> files = std::move(files_);
+  std::unique_ptr<Files> files = std::move(files_);
   if (progress_.is_restarted())
     TWINSTORE_TRY_IO(database_.truncate_space(space_, progress_.get_durable_key()));
   GenerationFiles contents{.outcomes = &files->outcomes};
   for (const TableWriter* table : {&files->cells, &files->index}) {
     if (!table->is_empty()) contents.tables.push_back(table->get_file());
   }
-  TWINSTORE_TRY_IO(database_.ingest_files(space_, std::move(contents),
-                                          files->values ? &*files->values : nullptr, files->key_hashes));
+  const Result<bool> is_ingested =
+      database_.ingest_files(space_, std::move(contents), files->values ? &*files->values : nullptr,
+                             files->key_hashes, files->inherited);
+  TWINSTORE_TRY_IO(is_ingested);
+  if (!*is_ingested) {
+    files_ = std::move(files);
+    discard_files();
+    progress_.discard_buffered();
+    return IngestResult();
+  }
   ingested_bytes_ += files->byte_count;
   return progress_.mark_durable();
 }

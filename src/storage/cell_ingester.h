@@ -34,15 +34,19 @@ class CellIngester {
   struct BaseCells {
     // Each cell's key and what the tables hold for it, as sized bytes.
     std::string rows;
-    // With their large values.
+    // With the large values that are copied.
     uint64_t byte_count = 0;
+    // Whether its large values stay in their files, which the new generation links.
+    bool inherits_values = false;
   };
 
   [[nodiscard]] CellSpace get_base_space() const { return {space_.volume, space_.generation - 1}; }
   // Empty if the previous generation lacks one of the cells that `chunk` expects there.
   Result<std::optional<BaseCells>> read_base_cells(const ChunkReader& chunk);
   // Moves those of `rows` that precede `end_key` into the files, or all.
-  Result<> add_base_cells(ByteReader& rows, std::optional<std::string_view> end_key, ValueReader& values);
+  // `values` is null if the large ones are inherited.
+  Result<> add_base_cells(ByteReader& rows, std::optional<std::string_view> end_key, ValueReader* values);
+  Result<> add_reference(std::string_view key, std::string_view stored, const ValueExtent& extent);
   Result<> add_cell(const ChunkCell& cell);
   [[nodiscard]] bool has_full_files() const;
   Result<Outcome> finish_files();

@@ -285,7 +285,7 @@ class DiskStore {
   // A chunk that does not continue the previous one must start at "" or at an earlier `durable_key`, and
   // replaces every cell from there on. A chunk that is damaged or does not fit is invalid, with all that wait
   // behind it. So are those that wait when `space` is deleted. An empty `chunk` makes the earlier ones
-  // durable now. The cells of which a chunk has only fingerprints are copied from the generation before
+  // durable now. The cells of which a chunk has only fingerprints are taken from the generation before
   // `space`.
   virtual void ingest_cells(CellSpace space, std::string chunk, WorkClass work_class,
                             std::function<void(IngestResult)> done) = 0;

@@ -84,8 +84,16 @@ Result<Duration> SpaceReclaimer::reclaim_space(uint64_t used_bytes) {
 
 Result<> SpaceReclaimer::find_value_garbage(CellSpace space) {
   ValueCatalog& values = database_.get_values();
-  const ValueFileSizes file_sizes =
-      database_.run_between_writes([&] { return values.begin_index_scan(space); });
+  const auto scanned_files = database_.run_between_writes([&]() -> std::optional<ValueFileSizes> {
+    // Until it has replaced the previous generation, it may inherit any value in the files that they share.
+    const GenerationSet& generations = database_.get_generations();
+    if (generations.find_generation(space) &&
+        generations.find_generation({space.volume, space.generation - 1}))
+      return std::nullopt;
+    return values.begin_index_scan(space);
+  });
+  if (!scanned_files) return {};
+  const ValueFileSizes& file_sizes = *scanned_files;
   Result<ValueIndexSummary> summary = database_.read_value_index(space);
   TWINSTORE_TRY_IO(database_.check_result(summary));
   values.finish_index_scan(space, *summary);

@@ -148,6 +148,37 @@ bool ValueCatalog::was_logged(CellSpace space, ValueFileNumber number) const {
   return spaces_.at(space).logged_files.contains(number);
 }
 
+bool ValueCatalog::can_inherit_values(CellSpace space) const {
+  const std::lock_guard lock(mutex_);
+  const auto state = spaces_.find(space);
+  return state == spaces_.end() || !state->second.was_scanned;
+}
+
+Result<> ValueCatalog::inherit_values(CellSpace source, CellSpace target, const InheritedValues& values) {
+  std::vector<ValueFileNumber> new_files;
+  {
+    const std::lock_guard lock(mutex_);
+    Space& source_state = spaces_[source];
+    Space& state = spaces_[target];
+    for (const ValueFileNumber number : values.files) {
+      const auto file = source_state.file_sizes.find(number);
+      if (file == source_state.file_sizes.end())
+        return make_error(ErrorCode::kDataLoss, "{} is missing", directory_.get_file_path(source, number));
+      if (state.file_sizes.insert_or_assign(number, file->second).second) new_files.push_back(number);
+    }
+    // A file that several spaces link never grows, unless the log appends to it.
+    source_state.active_file = 0;
+    state.added_bytes += values.byte_count;
+    state.filter.add_hashes(values.key_hashes);
+    state.needs_scan = true;
+  }
+  for (const ValueFileNumber number : new_files) {
+    TWINSTORE_TRY_IO(directory_.disk.link_file(directory_.get_file_path(source, number),
+                                               directory_.get_file_path(target, number)));
+  }
+  return new_files.empty() ? Result<>() : directory_.disk.sync_directory(directory_.path);
+}
+
 bool ValueCatalog::has_values(CellSpace space) const {
   const std::lock_guard lock(mutex_);
   return spaces_.contains(space);
@@ -192,6 +223,7 @@ ValueFileSizes ValueCatalog::begin_index_scan(CellSpace space) {
   const std::lock_guard lock(mutex_);
   Space& state = spaces_[space];
   state.needs_scan = false;
+  state.was_scanned = true;
   state.filter.begin_rebuild();
   state.scanned_bytes += std::exchange(state.added_bytes, 0);
   state.logged_files.clear();

@@ -22,6 +22,13 @@ struct ValueIndexSummary {
   size_t sample_interval = 1;
 };
 
+// Large values that a generation takes over from the previous one, without copying them.
+struct InheritedValues {
+  std::set<ValueFileNumber> files;
+  uint64_t byte_count = 0;
+  std::vector<uint64_t> key_hashes;
+};
+
 // The value files of one database, and which keys may refer to them. It is kept only in memory. Thread-safe,
 // but begin_index_scan() and remove_file() must not run between the values of a write and their references.
 class ValueCatalog {
@@ -54,6 +61,12 @@ class ValueCatalog {
   // The spaces with a link to the file.
   [[nodiscard]] std::vector<CellSpace> list_file_spaces(ValueFileNumber number) const;
 
+  // False once `space` has been scanned, since what that scan found dead may still be freed.
+  [[nodiscard]] bool can_inherit_values(CellSpace space) const;
+  // Like a write and add_values(), but by durable links to files of `source`. Requires can_inherit_values().
+  // Blocks.
+  Result<> inherit_values(CellSpace source, CellSpace target, const InheritedValues& values);
+
   [[nodiscard]] bool has_values(CellSpace space) const;
   // Call before a key is overwritten or deleted. False if it certainly has no large value.
   bool release_key(CellSpace space, std::string_view key);
@@ -84,6 +97,7 @@ class ValueCatalog {
     // Matches every key with a large value.
     RebuiltFilter filter{KeyFilter(0)};
     bool needs_scan = false;
+    bool was_scanned = false;
     uint64_t scanned_bytes = 0;
     // Since the last scan began.
     uint64_t added_bytes = 0;

@@ -18,9 +18,14 @@ void flip_bit(const std::filesystem::path& path, uint64_t offset) {
 std::vector<std::filesystem::path> find_files(const std::filesystem::path& directory,
                                               std::string_view extension) {
   std::vector<std::filesystem::path> paths;
-  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
-    if (entry.path().extension() == extension) paths.push_back(entry.path());
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(directory); !error && entry != end(entry);
+       entry.increment(error)) {
+    if (entry->path().extension() == extension) paths.push_back(entry->path());
   }
+  // The store has deleted a subdirectory meanwhile.
+  if (error == std::errc::no_such_file_or_directory) return find_files(directory, extension);
+  if (error) throw std::filesystem::filesystem_error("cannot list the files", directory, error);
   std::ranges::sort(paths);
   return paths;
 }

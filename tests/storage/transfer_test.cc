@@ -73,6 +73,16 @@ class TransferTest : public StoreFixture {
   // Writes `cells_` as the base of the target, which has every version so far.
   void write_base() { write_cells(kTarget.volume, cells_); }
 
+  // Waits until the base's files are deleted.
+  void replace_base() {
+    get_store().write({.space = kTarget, .dropped_generation = 0, .header = "new"}, [] {});
+    wait_until([this] {
+      return std::ranges::none_of(find_files(get_disk_path("cells"), ".values"), [](const auto& path) {
+        return path.filename().string().starts_with(fmt::format("{}-0-", kTarget.volume));
+      });
+    });
+  }
+
   // Overwrites, deletes and inserts one in 100 of the source's cells each, with photos among them.
   void change_scattered_cells() {
     CellMap changes;
@@ -200,10 +210,56 @@ TEST_F(TransferTest, SendsOnlyWhatTheBaseLacks) {
   EXPECT_LT(sum_bytes(chunks), sum_bytes(export_chunks()) / 20);
   EXPECT_TRUE(ingest_chunks(chunks).back().is_complete);
   EXPECT_TRUE(scan_cells({.space = {kTarget.volume, 0}}) == base);
-  get_store().write({.space = kTarget, .dropped_generation = 0, .header = "new"}, [] {});
-  wait_for_task([this](Task done) { get_store().flush(kTarget.volume, std::move(done)); });
-  run_loop_for(5 * options_.reclaim_interval);
+  replace_base();
   lose_power();
+  EXPECT_TRUE(scan_cells({.space = kTarget}) == cells_);
+}
+
+TEST_F(TransferTest, UnchangedPhotosAreNotCopiedAndOutliveTheBase) {
+  write_mixed_cells();
+  write_base();
+  change_scattered_cells();
+  const auto chunks = export_chunks(kDifferences);
+  const uint64_t used_bytes = get_store().get_health().used_bytes;
+  // Each pause lets the reclaimer see a generation that has only some of its references.
+  for (const ExportedCells& chunk : chunks) {
+    ASSERT_TRUE(ingest_chunks({&chunk, 1}).back().is_valid);
+    if (&chunk != &chunks.back()) ingest_chunks(std::vector<ExportedCells>(1));
+    run_loop_for(4 * options_.reclaim_interval);
+    if (&chunk == &chunks.at(1)) lose_power();
+  }
+  // The records take 3 MB, and the photos 8.
+  EXPECT_LT(get_store().get_health().used_bytes, used_bytes + 5'000'000);
+  CellMap deletions;
+  for (int index = 0; index < 5000; index += 100) deletions[fmt::format("{:05}", index)] = std::nullopt;
+  write_cells(kTarget.volume, deletions);
+  run_loop_for(4 * options_.reclaim_interval);
+  replace_base();
+  lose_power();
+  EXPECT_TRUE(scan_cells({.space = kTarget}) == cells_);
+
+  const uint64_t replaced_bytes = get_store().get_health().used_bytes;
+  get_store().write({.space = kTarget, .cells = make_cell_list(deletions), .header = "new"}, [] {});
+  wait_until([&] { return get_store().get_health().used_bytes < replaced_bytes - 3'000'000; });
+  absl::erase_if(cells_, [&](const auto& cell) { return deletions.contains(cell.first); });
+  EXPECT_TRUE(scan_cells({.space = kTarget}) == cells_);
+}
+
+// The files of the first attempt are garbage, but the snapshot keeps them from being deleted until later.
+TEST_F(TransferTest, GarbageOfADiscardedCopyTakesNoPhotoOfTheNext) {
+  write_mixed_cells();
+  write_base();
+  const auto chunks = export_chunks(kDifferences);
+  ingest_chunks(chunks);
+  auto snapshot = wait_for_value<std::shared_ptr<const StoreSnapshot>>(
+      [&](auto done) { get_store().create_snapshot(kTarget, done); });
+  get_store().write({.space = {kTarget.volume, 0}, .dropped_generation = kTarget.generation, .header = "old"},
+                    [] {});
+  run_loop_for(10 * options_.reclaim_interval);
+  EXPECT_TRUE(ingest_chunks(chunks).back().is_complete);
+  snapshot.reset();
+  run_loop_for(4 * options_.reclaim_interval);
+  replace_base();
   EXPECT_TRUE(scan_cells({.space = kTarget}) == cells_);
 }
 
