@@ -114,22 +114,33 @@ TEST_F(DirectCommitTest, VolumeIsNotSplitBeforeItsDirectCommitsHaveCommitted) {
   const ClusterMap& map = get_cluster().get_map();
   const auto count_volumes = [&] { return map.list_keyspace_volumes(*map.find_keyspace("north")).size(); };
   const NodeId node = find_coordinator();
-  begin_load();
+  // The batch waits for a lock.
+  const FaultId hold = hold_commits(node);
+  v1::CommitRequest check = make_put("holder", "north/other", "text");
+  add_condition(check, kKey, 0);
+  start_commit(check, node, 10s);
+  run_for(20ms);
+  const PendingCommit load = start_commit(make_bulk_insert("load"), node, 10s);
+  run_for(20ms);
   v1::SplitKeyspaceRequest split;
   split.set_name("north");
   split.set_volume_count(2);
   Client& client = get_cluster().add_client(kSouth, get_cluster().list_nodes(kSouth));
   ASSERT_TRUE(get_scenario().wait_for_call<v1::ChangeResponse>(
       [&](auto done) { client.call_admin<v1::ChangeResponse>("SplitKeyspace", split, {}, done); }));
+  run_for(2s);
+  EXPECT_FALSE(load->has_value());
+  EXPECT_EQ(count_volumes(), 1);
+  get_network().remove_fault(hold);
+  EXPECT_TRUE(is_committed(wait_for_commit(load)));
+
   // The load continues, through the commit logs.
-  int batch_count = 0;
-  for (; count_volumes() == 1; ++batch_count) {
+  for (int batch_count = 0; count_volumes() == 1; ++batch_count) {
     ASSERT_LT(batch_count, 2000);
     const std::string name = fmt::format("north/batch{}", batch_count);
     ASSERT_TRUE(is_committed(wait_for_commit(start_commit(make_bulk_insert(name, name), node))));
     run_for(10ms);
   }
-  EXPECT_GT(batch_count, 5);
 }
 
 // B3. The parameter is whether the load is still in progress when the owner's site and the other disks fail.
