@@ -30,7 +30,7 @@ gets its own table, which RocksDB ingests into the last level; before, the row t
 |---|---|---|
 | A restore's writes may be visible before they commit, since nobody else writes its range. | Reasoning: a repeated task would find the write equal and skip it, and a failover would then lose it. | B1 |
 | The last copy need only refuse reads while it holds an undecided entry. | Reading L17 again: it may also lack one that the other copies later recover, below a version that it has served as complete. | B3 |
-| A direct commit needs no rule for splits, since a split begins a new tenure. | The two halves may keep different uncommitted entries. | A loading volume is not split. |
+| A direct commit needs no rule for splits, since a split begins a new tenure. | The two halves may keep different uncommitted entries. | S8 |
 | Any compression ratio is fine. | Replays and fetches bound their work by an entry's stored size. | Frames are padded to a fifth. |
 
 ## Dividing the work
@@ -51,6 +51,9 @@ It takes no node's word: it reads a partition's last chunk from the store, and o
 | A setting in the map | An admin token could make nodes write any path, and the map is shown in the status. |
 | **The node's own options and environment** | Chosen. Without them the command works alone, as before. |
 
+A split keeps each partition's keys, but deals them by the order of the splits. So a continuous backup's base records each partition's share of the hashes.
+A snapshot's partitions span keyspaces, and are limited to the initial volumes instead.
+
 ## One restore per keyspace
 
 A list of finished keyspaces in one restore would have told an undo that a rerun had replaced their history again. Separate restores already compose, so each keyspace has its own. They begin in one map revision:
@@ -68,3 +71,13 @@ Six weekly bases of 100 TB would take 600 TB. Only the last option was built.
 | **A partition refers to one full partition of an earlier base** | Chosen. The shared partition is an entry of the later base too, so verification covers it, and it is deleted with the last base that lists it. |
 
 The writer compares bytes rather than versions. That reads the shared chunks each week, but it proves that they are intact, and still shares after a restore has changed every version. The cluster's disks are read in full either way.
+
+## Results
+
+[performance.md](../../docs/performance.md#backup-and-restore) has the figures. The three changes that remove writes were measured only together, and the tasks' gain was not measured apart from them.
+
+Images were already written once, by [staged values](staged-values.md), so they gain only the tasks. Their restore takes a third more CPU. One profile showed why in part: a snapshot's partitions span keyspaces,
+so the tasks of each keyspace, also an empty one, search the chunks for its first key.
+
+On four nodes the rate is near the former one. A volume has one batch in flight, so that its keys arrive in order, and a keyspace with few volumes is bound by that latency.
+Ingesting files would avoid both this and the second write of records that do not compress.
