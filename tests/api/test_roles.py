@@ -76,6 +76,8 @@ class RoleTest(MaintenanceTestCase):
         calls["ReadChanges"] = (paths["ReadChanges"], {"prefix": "north/own/"})
         mutation = {"key": "north/own/a", "put": {"text": "a"}}
         calls[WRITE] = (paths["Commit"], {"transactionId": "write", "mutations": [mutation]})
+        for name in ("GetConfiguration", "PollBaseTask", "PollRestoreTask"):
+            calls[name] = (f"/twinstore.wire.BackupService/{name}", {})
         calls["/metrics"] = ("/metrics", None)
         access = read_documented_access()
         self.assertLessEqual(access.keys() - {OTHER_METHODS}, calls.keys())
