@@ -44,7 +44,7 @@ class RepositoryFaultTest(BackupTestCase):
 
     def write_unfinished_base(self, name: str) -> list[int]:
         """Needs a record above MAX_FILE_BYTES, whose chunk then fails. Returns the first segments of all bases."""
-        arguments = f"{name} north/{name}/ --name {name} --base-interval-days 0"
+        arguments = f"{name} north/{name}/ --name {name} --base-interval-days 0 --share-days 0"
         follower = self.start_limited_follower(arguments, MAX_FILE_BYTES, subprocess.PIPE)
         assert follower.stderr
         with follower.stderr as lines:
