@@ -16,8 +16,10 @@ static_assert(kMaxPeerSyncAge < kMinSlowDiskPeriod,
 constexpr uint64_t kMinSlowSyncCount = 4;
 // Within this time every idle disk has been probed, so a peer without a stall is working.
 constexpr Duration kProbePeriod = 1s;
-// A write may take as much longer for each such part of its size.
-constexpr uint64_t kHangUnitBytes = 256 << 10;
+// Under heavy writes or on a shared device, all disks stall now and then. A stall is no hang within this
+// multiple of what two disks have lately taken to finish one, up to the limit. A longer stall is a fault.
+constexpr int kPeerStallFactor = 3;
+constexpr Duration kMaxExcusedStall = 1s;
 // A stall this long is a hang if any peer works.
 constexpr Duration kMaxStall = 5s;
 // No disk's size of writes excuses a lower throughput.
@@ -73,13 +75,17 @@ Duration get_transfer_limit(uint32_t bytes, double seconds_per_byte) {
       1.0s * bytes * (seconds_per_byte == 0 ? max_seconds : std::min(seconds_per_byte, max_seconds)));
 }
 
-// A large write outlasts the small ones of the peers without being hung.
-Duration get_hang_limit(const DiskSample& sample, const DiskSpeed& peer) {
-  const uint32_t bytes = sample.report->stalled_bytes();
-  const auto unit_count = static_cast<int64_t>(1 + bytes / kHangUnitBytes);
+Duration get_hang_limit(const DiskSample& sample, const DiskSpeed& peer, Duration excused_stall) {
+  // A large write outlasts the small ones of the peers without being hung.
   const double seconds_per_byte = std::max(peer.seconds_per_byte, get_speed(sample).seconds_per_byte);
-  return std::max(std::min(kMaxStall, kDiskWriteLimit.factor * unit_count * peer.latency),
-                  get_transfer_limit(bytes, kSingleWorkFactor * seconds_per_byte));
+  return std::max(std::min(kMaxStall, kDiskWriteLimit.get_limit(peer.latency, excused_stall)),
+                  get_transfer_limit(sample.report->stalled_bytes(), kSingleWorkFactor * seconds_per_byte));
+}
+
+Duration select_second_longest(std::vector<Duration> durations) {
+  if (durations.size() < 2) return 0ns;
+  std::ranges::nth_element(durations, durations.begin() + 1, std::greater());
+  return durations[1];
 }
 
 // The latency that the size of the disk's writes and its other operations explain, if it is like `peer`.
@@ -205,11 +211,16 @@ void DiskMonitor::assess_probes(DiskHistory& disk, const DiskSample& sample, Dur
 void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration extra_stall) {
   std::array<std::vector<DiskSpeed>, kPeerSetCount> site_speeds;
   std::array<std::vector<Duration>, kPeerSetCount> site_read_latencies;
+  std::array<std::vector<Duration>, kPeerSetCount> site_stalls;
   for (const DiskSample& sample : samples) {
     const auto [entry, is_first] = disks_.try_emplace(sample.report->id());
     DiskHistory& disk = entry->second;
     if (!is_first && sample.report->write_counter() != disk.write_counter)
       disk.progress_time = disk.receive_time;
+    const Duration previous_stall = std::exchange(disk.stall, get_stall(sample));
+    const bool has_finished = disk.stall < previous_stall && previous_stall <= kMaxExcusedStall;
+    disk.finished_stalls.add_sample(has_finished ? previous_stall : 0ns, sample.receive_time);
+    site_stalls[get_peer_set(sample)].push_back(disk.finished_stalls.get_maximum());
     disk.write_counter = sample.report->write_counter();
     disk.receive_time = sample.receive_time;
     if (has_recent_sync(sample)) site_speeds[get_peer_set(sample)].push_back(get_speed(sample));
@@ -219,9 +230,12 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
   }
   std::array<DiskSpeed, kPeerSetCount> medians;
   std::array<Duration, kPeerSetCount> read_medians{};
+  std::array<Duration, kPeerSetCount> usual_stalls{};
   for (size_t set = 0; set < kPeerSetCount; ++set) {
     medians[set] = get_median_speed(site_speeds[set]);
     read_medians[set] = select_lower_median(site_read_latencies[set]);
+    usual_stalls[set] =
+        std::min(kPeerStallFactor * select_second_longest(site_stalls[set]), kMaxExcusedStall);
   }
 
   for (const DiskSample& sample : samples) {
@@ -233,7 +247,8 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
     // A later report must confirm the stall: when a shared stall ends, some reports show that first.
     const bool is_hang =
         is_stalled &&
-        (disk.has_hung_write || (get_stall(sample) >= get_hang_limit(sample, medians[get_peer_set(sample)]) &&
+        (disk.has_hung_write || (get_stall(sample) >= get_hang_limit(sample, medians[get_peer_set(sample)],
+                                                                     usual_stalls[get_peer_set(sample)]) &&
                                  is_stalled_alone(sample, samples)));
     disk.has_hung_write =
         disk.hang_timer.add_sample(is_hang, sample.receive_time, timing_.heartbeat_interval * 4 / 5);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "common/recent_window.h"
 #include "common/timing.h"
 #include "controller/backoff.h"
 #include "controller/evidence_timer.h"
@@ -51,6 +52,9 @@ class DiskMonitor {
     Time receive_time{};
     // A sync finished after this time.
     Time progress_time = Time::min();
+    // In the latest report, and the longest that have ended lately.
+    Duration stall{};
+    RecentWindow<Duration> finished_stalls{5s};
     ConditionTimer hang_timer;
     // The run of samples with a high latency that is not falling.
     ConditionTimer slow_timer;

@@ -7,7 +7,7 @@
 namespace twinstore {
 
 // The state of a log's writes and probes, which run one at a time. Their thread records it, because a
-// completion may wait in a busy event loop for longer than a disk may hang. Thread-safe, and never blocks.
+// completion may wait in a busy event loop for longer than a disk may hang. Thread-safe, and takes no lock.
 class LogProgress {
  public:
   // A longer wait for a thread is a stall although the device is idle, since commits wait all the same.
@@ -24,24 +24,27 @@ class LogProgress {
   // `operation` returns a Result, and was queued at `submission_time` of the event loop's clock.
   template <typename Operation>
   auto run_operation(Time submission_time, const Operation& operation) {
-    stall_start_ = SteadyClock::now();
+    record_start();
     auto result = operation();
     if (result) evidence_time_ = submission_time;
     stall_start_ = kIdle;
     return result;
   }
 
-  [[nodiscard]] Duration get_stall() const {
-    const auto now = SteadyClock::now();
-    return now - std::min(now, stall_start_.load());
-  }
+  // The age of the operation in progress. Below kMaxThreadWait, it counts from the last call that found the
+  // thread running or waiting for a CPU, since the device is not at fault then.
+  [[nodiscard]] Duration get_stall() const;
   // The submission time of the last operation that succeeded.
   [[nodiscard]] Time get_evidence_time() const { return evidence_time_; }
 
  private:
   static constexpr SteadyClock::time_point kIdle = SteadyClock::time_point::max();
 
+  void record_start();
+
   std::atomic<SteadyClock::time_point> stall_start_ = kIdle;
+  std::atomic<int> thread_id_ = 0;
+  mutable std::atomic<SteadyClock::time_point> runnable_time_{};
   std::atomic<Time> evidence_time_;
 };
 

@@ -47,6 +47,26 @@ TEST_F(BusyDiskTest, HungSmallWriteIsEvictedAsSoonAsEver) {
   EXPECT_LT(wait_for_eviction(), 250ms);
 }
 
+TEST_F(BusyDiskTest, StallsThatSeveralDisksFinishRaiseTheLimitForAWhile) {
+  start_equal_disks(900us);
+  const auto stall_disk = [&](DiskId disk, Duration duration) {
+    cluster->hung_disks = {disk};
+    cluster->runtime.run_for(duration);
+    cluster->hung_disks.clear();
+    cluster->runtime.run_for(200ms);
+  };
+  for (const Duration duration : {100ms, 250ms, 600ms}) {
+    for (const DiskId disk : {3, 5, 1}) stall_disk(disk, duration);
+  }
+  for (const auto& [id, volume] : get_map().get_volumes()) ASSERT_EQ(volume.config().epoch(), 1);
+  cluster->hung_disks = {1};
+  EXPECT_LT(wait_for_eviction(), 1200ms);
+  heal_and_settle();
+  cluster->runtime.run_for(10s);
+  cluster->hung_disks = {1};
+  EXPECT_LT(wait_for_eviction(), 250ms);
+}
+
 TEST_F(BusyDiskTest, LargerWritesAreSlowOnlyAtLowerThroughput) {
   start_equal_disks(2900us);
   cluster->disks[1].set_sync_latency_us(90'000);

@@ -53,6 +53,31 @@ TEST_F(DescheduledThreadTest, WriteWhoseCompletionWaitsInTheEventLoopIsNoStall) 
   wait_until([&] { return is_synced; });
 }
 
+// To the kernel, a thread that spins is in the state of one that waits for a CPU.
+TEST(LogProgressTest, WriteIsNoStallWhileItsThreadIsRunnable) {
+  LogProgress progress({});
+  std::atomic<bool> is_started = false;
+  std::atomic<bool> should_sleep = false;
+  std::atomic<bool> should_finish = false;
+  const auto start_time = SteadyClock::now();
+  const std::jthread writer([&] {
+    std::ignore = progress.run_operation({}, [&] {
+      is_started = true;
+      while (!should_sleep) continue;
+      should_finish.wait(false);
+      return Result<>();
+    });
+  });
+  while (!is_started) std::this_thread::yield();
+  std::this_thread::sleep_for(150ms);
+  const Duration stall = progress.get_stall();
+  EXPECT_TRUE(stall == 0ns || SteadyClock::now() - start_time >= LogProgress::kMaxThreadWait);
+  should_sleep = true;
+  while (progress.get_stall() < 100ms) std::this_thread::sleep_for(10ms);
+  should_finish = true;
+  should_finish.notify_all();
+}
+
 TEST_F(DescheduledThreadTest, OnlyALongWaitForAThreadIsAStall) {
   const auto disk = std::make_shared<Disk>(get_disk_path(""), DiskMode::kModelledSsd, false);
   const auto cell_pool = std::make_shared<ThreadPool>();
