@@ -45,7 +45,7 @@ Worker::Worker(EventLoop& loop, const std::shared_ptr<TlsContext>& tls, const Wo
       history_(history),
       generator_(spec, sites_, worker_index),
       random_(spec.seed * spec.thread_count + worker_index),
-      arrival_queue_(loop, spec.counter_timeout),
+      arrival_queue_(loop),
       handle_wrong_answer_([this](const Error& error) {
         ++wrong_answer_count_;
         add_message("Wrong answer: " + error.message);
@@ -145,8 +145,8 @@ void Worker::create_arrival(TrafficClass traffic_class, bool is_closed_loop, Tim
     arrival->closed_loop = traffic_class;
     return start_arrival(arrival, traffic_class, office);
   }
-  arrival_queue_.push_arrival(scheduled_start,
-                              [=, this, &office] { start_arrival(arrival, traffic_class, office); });
+  arrival_queue_.push_task(scheduled_start, scheduled_start + spec_.counter_timeout,
+                           [=, this, &office] { start_arrival(arrival, traffic_class, office); });
 }
 
 void Worker::start_arrival(const ArrivalPointer& arrival, TrafficClass traffic_class, const Office& office) {

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "lab/workload/arrival_queue.h"
+#include "client/start_queue.h"
 #include "lab/workload/connection_set.h"
 #include "lab/workload/poisson_process.h"
 #include "lab/workload/registry.h"
@@ -78,7 +78,7 @@ class Worker {
   double share_ = 0;
   // By TrafficClass.
   std::deque<PoissonProcess> processes_;
-  ArrivalQueue arrival_queue_;
+  StartQueue arrival_queue_;
   struct ClosedLoop {
     size_t target_count = 0;
     size_t active_count = 0;

@@ -29,6 +29,8 @@ constexpr int kBusyRetryTimeoutDivisor = 10;
 constexpr int kBusyLatencyFactor = 4;
 // A throttled call starts with at least its timeout divided by this left.
 constexpr int kThrottleTimeoutDivisor = 3;
+// While the event loop is further behind, new calls start after the replies that are ready.
+constexpr Duration kMaxLoopDelay = 50ms;
 constexpr Duration kMaxRoutesAge = 2s;
 constexpr Duration kMaxRoutesAgeAfterFailure = 200ms;
 // A node needs this long to try every controller.
@@ -83,6 +85,19 @@ void CallDispatcher::start_call(CallRequest request, CallOptions options, Comple
       send_attempt(call, *call->preferred);
     });
   }
+  if (start_queue_.is_empty() && runtime_.get_load().queueing_delay < kMaxLoopDelay)
+    return send_first_attempt(call);
+  const Time expiry = call->start_time + (call->deadline - call->start_time) / 2;
+  start_queue_.push_task(call->start_time, expiry, [this, call, expiry] {
+    if (runtime_.now() < expiry) return send_first_attempt(call);
+    call->last_error = {ErrorCode::kResourceExhausted,
+                        "the client's event loop is overloaded, so the request was not sent"};
+    fail_call(*call);
+  });
+}
+
+void CallDispatcher::send_first_attempt(const CallPointer& call) {
+  Endpoint* owner = call->preferred;
   const bool is_owner_suspect = owner != nullptr && owner->is_suspect;
   refresh_routes(is_owner_suspect ? kMaxRoutesAgeAfterFailure : kMaxRoutesAge,
                  is_owner_suspect ? owner : nullptr);

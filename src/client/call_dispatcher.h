@@ -11,6 +11,7 @@
 #include "client/call_throttle.h"
 #include "client/client.h"
 #include "client/endpoint_table.h"
+#include "client/start_queue.h"
 
 namespace twinstore {
 
@@ -93,6 +94,7 @@ class CallDispatcher {
   CallPointer create_call(CallRequest request, CallOptions options, Completion<std::string> done);
   void find_better_reply(const CallRequest& request, CallOptions options, ReplyRanker rank_reply,
                          std::string reply, Completion<std::string> done);
+  void send_first_attempt(const CallPointer& call);
   void advance_call(const CallPointer& call);
   void schedule_advance(const CallPointer& call, Duration delay);
   Endpoint* select_additional_endpoint(Call& call);
@@ -114,6 +116,7 @@ class CallDispatcher {
   ClientOptions options_;
   std::string authorization_;
   EndpointTable endpoints_;
+  StartQueue start_queue_{runtime_};
   // By node and request target.
   std::map<const Endpoint*, std::map<std::string, CallThrottle>> throttles_;
   Endpoint* confirmed_endpoint_ = nullptr;

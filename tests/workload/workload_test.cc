@@ -7,9 +7,10 @@
 #include <set>
 
 #include "bench/value_checker.h"
+#include "client/client.h"
+#include "client/start_queue.h"
 #include "common/keys.h"
 #include "lab/workload/answers.h"
-#include "lab/workload/arrival_queue.h"
 #include "lab/workload/job_queue.h"
 #include "lab/workload/payload.h"
 #include "lab/workload/poisson_process.h"
@@ -135,20 +136,24 @@ class VirtualLoop final : public Runtime {
   void post_background(WorkClass, Task task) override { background_tasks_.push_back(std::move(task)); }
   void schedule(Duration delay, Task task) override { timers_.emplace(now_ + delay, std::move(task)); }
 
+  [[nodiscard]] LoopLoad get_load() const override { return {.queueing_delay = pass_duration_}; }
+
   void consume_cpu(Duration duration) { now_ += duration; }
 
   void run_until_idle() {
     while (!timers_.empty() || !posted_tasks_.empty() || !background_tasks_.empty()) {
       if (posted_tasks_.empty() && background_tasks_.empty()) now_ = std::max(now_, timers_.begin()->first);
-      for (const Time start = now_; !timers_.empty() && timers_.begin()->first <= start;)
-        timers_.extract(timers_.begin()).mapped()();
+      const Time start = now_;
+      while (!timers_.empty() && timers_.begin()->first <= start) timers_.extract(timers_.begin()).mapped()();
       for (const Task& task : std::exchange(posted_tasks_.empty() ? background_tasks_ : posted_tasks_, {}))
         task();
+      pass_duration_ = now_ - start;
     }
   }
 
  private:
   Time now_{};
+  Duration pass_duration_{};
   std::multimap<Time, Task> timers_;
   std::vector<Task> posted_tasks_;
   std::vector<Task> background_tasks_;
@@ -166,7 +171,7 @@ struct GeneratorCounts {
 GeneratorCounts run_generator(double rate) {
   constexpr Duration kTimeout = 3s;
   VirtualLoop loop;
-  ArrivalQueue queue(loop, kTimeout);
+  StartQueue queue(loop);
   GeneratorCounts counts;
   Time previous_start{};
   const auto await_reply = [&](const Task& handle_reply) {
@@ -179,7 +184,7 @@ GeneratorCounts run_generator(double rate) {
   };
   PoissonProcess process(loop, 1, [&](Time start) {
     ++counts.scheduled_count;
-    queue.push_arrival(start, [&, start] {
+    queue.push_task(start, start + kTimeout, [&, start] {
       counts.is_ordered &= std::exchange(previous_start, start) <= start;
       if (loop.now() >= start + kTimeout) return static_cast<void>(++counts.expired_count);
       loop.consume_cpu(400us);
@@ -196,19 +201,59 @@ GeneratorCounts run_generator(double rate) {
   return counts;
 }
 
-TEST(ArrivalQueueTest, StartsEveryArrivalInOrderBelowCapacity) {
+TEST(StartQueueTest, StartsEveryArrivalInOrderBelowCapacity) {
   const GeneratorCounts counts = run_generator(800);
   EXPECT_NEAR(counts.scheduled_count, 16000, 500);
   EXPECT_EQ(counts.succeeded_count, counts.scheduled_count);
   EXPECT_TRUE(counts.is_ordered);
 }
 
-TEST(ArrivalQueueTest, SaturatedGeneratorCompletesArrivalsAtItsCapacity) {
+TEST(StartQueueTest, SaturatedGeneratorCompletesArrivalsAtItsCapacity) {
   for (const double rate : {2000, 5000}) {
     const GeneratorCounts counts = run_generator(rate);
     EXPECT_GE(counts.succeeded_count, 19000) << "rate " << rate;
     EXPECT_LT(counts.timed_out_count, 100) << "rate " << rate;
     EXPECT_EQ(counts.succeeded_count + counts.expired_count + counts.timed_out_count, counts.scheduled_count);
+  }
+}
+
+// Each request takes 1 ms of the client's CPU, and a reply that is read after its timeout is lost.
+class CostlyHttpClient final : public HttpClient {
+ public:
+  explicit CostlyHttpClient(VirtualLoop& loop) : loop_(loop) {}
+
+  void send(const std::string&, HttpRequest, Duration timeout, Completion<HttpResponse> done) override {
+    loop_.consume_cpu(400us);
+    const Task read_reply = [this, done = std::move(done), deadline = loop_.now() + timeout] {
+      loop_.consume_cpu(600us);
+      loop_.now() < deadline ? done(HttpResponse())
+                             : done(make_error(ErrorCode::kDeadlineExceeded, "timeout"));
+    };
+    loop_.schedule(10ms, [this, read_reply] { loop_.post(read_reply); });
+  }
+
+ private:
+  VirtualLoop& loop_;
+};
+
+TEST(StartQueueTest, SaturatedClientCompletesCallsAtItsCapacity) {
+  for (const double rate : {2000, 5000}) {
+    VirtualLoop loop;
+    CostlyHttpClient http_client(loop);
+    Client client(loop, http_client, {.sites = {{"north", {"https://north-1"}}}}, {.route_to_owners = false});
+    GeneratorCounts counts;
+    PoissonProcess process(loop, 1, [&](Time start) {
+      client.get({}, {}, [&, start](const Result<v1::GetResponse>& response) {
+        if (response && loop.now() < start + 3s) return static_cast<void>(++counts.succeeded_count);
+        const bool is_refused = !response && response.error().code == ErrorCode::kResourceExhausted;
+        ++(is_refused ? counts.expired_count : counts.timed_out_count);
+      });
+    });
+    process.set_rate(rate);
+    loop.schedule(10s, [&] { process.set_rate(0); });
+    loop.run_until_idle();
+    EXPECT_GE(counts.succeeded_count, 9000) << "rate " << rate;
+    EXPECT_EQ(counts.timed_out_count, 0) << "rate " << rate;
   }
 }
 
