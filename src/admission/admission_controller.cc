@@ -33,6 +33,8 @@ constexpr size_t kMaxResourceCount = 32;
 constexpr size_t kMaxCounterCount = 16384;
 // A window grows to fit a burst within a few latencies.
 constexpr Duration kMaxBurstWait = 25ms;
+// Fewer counters do not stop the background work that keeps an event loop busy.
+constexpr int kMinLoopWaitCount = 4;
 // A volume's stall may outlast the transfer that caused it by this long: buffers drain, and heartbeats
 // arrive.
 constexpr Duration kTransferDrainTime = 500ms;
@@ -278,11 +280,17 @@ bool AdmissionController::is_refusing_counters() const {
   return std::ranges::any_of(counter_windows_, &CounterWindow::is_refusing);
 }
 
+bool AdmissionController::is_surge_waiting() const { return load_.is_surge() && has_waiting_counters(); }
+
 bool AdmissionController::is_saturated() const {
   return std::ranges::any_of(counter_windows_, &CounterWindow::is_saturated);
 }
 
 bool AdmissionController::has_waiting_counters() const {
+  const LoopLoad loop = runtime_.get_load();
+  if (running_counter_count_ >= kMinLoopWaitCount && loop.busy_fraction > kBusyLoopFraction &&
+      loop.queueing_delay > kMaxBurstWait)
+    return true;
   return std::ranges::any_of(counter_windows_, [](const CounterWindow& window) {
     return window.get_longest_wait() > kMaxBurstWait;
   });
@@ -308,6 +316,8 @@ void AdmissionController::adjust_counter_windows(Duration elapsed) {
         {.unloaded_latency = load_.find_unloaded_latency(index).value_or(window.get_unloaded_latency()),
          .is_overloaded = load_.are_counters_refused(),
          .is_surge = load_.is_surge(),
+         .blocked_nodes = &window == &get_counter_window(RequestKind::kCommit) ? load_.get_overloaded_peers()
+                                                                               : std::span<const NodeId>(),
          .has_disk_or_link_backlog = load_.has_disk_stall() || load_.get_live_traffic().has_link_backlog});
     wire::NodeLoad::CounterWindow& report = *own_load.mutable_counter_windows(index++);
     report.set_request_count(window.get_active_count());

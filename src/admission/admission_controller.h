@@ -122,8 +122,13 @@ class AdmissionController {
   // Whether a CounterWindow is at LoadStage::kSaturated or above.
   [[nodiscard]] bool is_saturated() const;
   [[nodiscard]] bool is_limiting_lookups() const { return lookup_limiter_.is_limiting(); }
-  // Whether counters wait for a window. This comes before any is refused.
+  // Whether counters wait because of a surge.
+  [[nodiscard]] bool is_surge_waiting() const;
+  // Whether counters wait for a window or a busy event loop. This comes before any is refused.
   [[nodiscard]] bool has_waiting_counters() const;
+  [[nodiscard]] const std::vector<NodeId>& get_overloaded_peers() const {
+    return load_.get_overloaded_peers();
+  }
   // The counters' fraction of recently admitted work; 1 if there was none.
   [[nodiscard]] double get_counter_share() const;
 

@@ -20,8 +20,6 @@ constexpr Duration kSurgeOverloadWork = 400ms;
 static_assert(kMinStandingDuration < kSurgeOverloadWork && kSurgeOverloadWork < kOverloadWork);
 // Requests that wait to be read are in no queue of the window, and arrive only as fast as they are served.
 constexpr Duration kMinLoopBacklog = 50ms;
-// Such a loop is serving even in a long turn in which nothing finishes.
-constexpr double kBusyLoopFraction = 0.9;
 // An overload ends when fewer of the arrivals are refused. Bursts alone would otherwise prolong it for ever.
 constexpr double kMinRefusedShare = 0.05;
 // Service is usual from this fraction of its average rate.
@@ -43,6 +41,7 @@ void BacklogMonitor::add_sample(const Sample& sample) {
     base_count_ = count;
     standing_duration_ = {};
   } else if (rate > 0 || sample.loop.busy_fraction > kBusyLoopFraction) {
+    // A busy loop is serving even during a long turn in which nothing finishes.
     standing_duration_ += std::min(sample.elapsed, 2 * kLoadSampleInterval);
   }
   loop_backlog_duration_ =
@@ -54,7 +53,9 @@ void BacklogMonitor::add_sample(const Sample& sample) {
   const double excess_count =
       recent_per_second_ *
       divide_durations((sample.is_surge ? kSurgeOverloadWork : kOverloadWork) - standing_duration_, 1s);
-  if (is_standing && static_cast<double>(count - base_count_) >= excess_count) {
+  const bool has_surge_filled_loop =
+      sample.is_surge && loop_backlog_duration_ > 0ns && sample.loop.busy_fraction > kBusyLoopFraction;
+  if (has_surge_filled_loop || (is_standing && static_cast<double>(count - base_count_) >= excess_count)) {
     stage_ = LoadStage::kOverloaded;
   } else if (is_standing || loop_backlog_duration_ >= kMinStandingDuration) {
     stage_ = LoadStage::kSaturated;

@@ -6,6 +6,9 @@
 
 namespace twinstore {
 
+// From this LoopLoad::busy_fraction, a loop is late because of its work, and not because it was paused.
+inline constexpr double kBusyLoopFraction = 0.9;
+
 enum class LoadStage : uint8_t {
   kNormal,
   // There is a surge, or a disk or the link has a backlog.

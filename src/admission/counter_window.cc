@@ -189,6 +189,7 @@ void CounterWindow::adjust(Duration elapsed, const ClusterState& cluster) {
                 now);
   refuse_expired_requests();
   release_overtaken_requests(elapsed);
+  for (const NodeId node : cluster.blocked_nodes) resources_.block_resource(node);
   start_waiting_requests();
   backlog_.add_sample({.elapsed = elapsed,
                        .queue_length = queue_.size(),

@@ -7,6 +7,7 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <span>
 
 #include "admission/backlog_monitor.h"
 #include "admission/latency_limit.h"
@@ -38,6 +39,8 @@ class CounterWindow {
     Duration unloaded_latency{};
     bool is_overloaded = false;
     bool is_surge = false;
+    // Requests that need one of these nodes wait.
+    std::span<const NodeId> blocked_nodes;
     bool has_disk_or_link_backlog = false;
   };
 

@@ -1,10 +1,14 @@
 #include "admission/load_monitor.h"
 
+#include "admission/backlog_monitor.h"
+
 namespace twinstore {
 namespace {
 
 // More than one turn of the event loop sends to a peer.
 constexpr size_t kMinBacklogBytes = size_t{64} << 10;
+// Above the delay that the counter windows allow a saturated loop.
+constexpr Duration kMaxLoopDelay = 80ms;
 constexpr Duration kMinStall = 2 * kLoadSampleInterval;
 
 }  // namespace
@@ -14,7 +18,10 @@ Duration LoadMonitor::sample(const std::map<DiskId, DiskHealth>& disks) {
   const Duration elapsed = now - std::exchange(sample_time_, now);
   std::erase_if(
       peers_, [&](const auto& entry) { return now - entry.second.report_time > timing_.suspicion_timeout; });
-  local_delays_ = {.cpu = runtime_.get_load().queueing_delay};
+  const LoopLoad loop = runtime_.get_load();
+  local_delays_ = {.cpu = loop.queueing_delay};
+  own_load_.set_is_loop_overloaded(loop.busy_fraction > kBusyLoopFraction &&
+                                   loop.queueing_delay > kMaxLoopDelay);
   sample_disks(disks);
   own_load_.clear_has_link_backlog();
   for (auto& [id, peer] : peers_) {
@@ -26,7 +33,11 @@ Duration LoadMonitor::sample(const std::map<DiskId, DiskHealth>& disks) {
 
   cluster_load_ = own_load_;
   fetching_node_count_ = own_load_.is_fetching() ? 1 : 0;
-  for (const auto& [id, peer] : peers_) add_to_cluster_load(peer.load);
+  overloaded_peers_.clear();
+  for (const auto& [id, peer] : peers_) {
+    add_to_cluster_load(peer.load);
+    if (peer.load.is_loop_overloaded()) overloaded_peers_.push_back(id);
+  }
   baseline_.add_sample({.mean_active_count = cluster_load_.active_counter_count(),
                         .requests_per_second = cluster_load_.counters_per_second(),
                         .is_undisturbed = !cluster_load_.exceeds_minimum_share()},

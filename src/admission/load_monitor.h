@@ -64,6 +64,8 @@ class LoadMonitor {
   [[nodiscard]] std::set<VolumeId> list_stalled_volumes() const {
     return {cluster_load_.stalled_volumes().begin(), cluster_load_.stalled_volumes().end()};
   }
+  // The other nodes with NodeLoad.is_loop_overloaded, in ascending order.
+  [[nodiscard]] const std::vector<NodeId>& get_overloaded_peers() const { return overloaded_peers_; }
   // Whether this node's NodeLoad.turn_claim precedes those of all other nodes.
   [[nodiscard]] bool has_earliest_claim() const;
   // The time in which every peer hears a change of this node's load, and answers.
@@ -92,6 +94,7 @@ class LoadMonitor {
   // Those that have reported within the suspicion timeout.
   std::map<NodeId, Peer> peers_;
   wire::NodeLoad cluster_load_;
+  std::vector<NodeId> overloaded_peers_;
   int fetching_node_count_ = 0;
   CounterBaseline baseline_;
 };

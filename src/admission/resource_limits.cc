@@ -18,7 +18,8 @@ bool ResourceLimits::has_room(ResourceId resource, Time now) const {
   if (entry == states_.end() || !entry->second.is_limited) return true;
   const State& state = entry->second;
   // The requests in progress may all wait for something else, which only a further one can show.
-  return static_cast<double>(state.active_count) < state.succeeded_count + kExtraCount ||
+  return (!state.is_blocked &&
+          static_cast<double>(state.active_count) < state.succeeded_count + kExtraCount) ||
          now - state.latest_start_time > period_ / 2;
 }
 
@@ -52,11 +53,16 @@ void ResourceLimits::adjust(Duration elapsed, Duration period) {
       states_, [](const auto& entry) { return entry.second.active_count == 0 && !entry.second.is_limited; });
   for (auto& [resource, state] : states_) {
     update_average(state.succeeded_count, 0, elapsed, period);
-    state.is_limited = false;
+    state.is_limited = state.is_blocked = false;
   }
 }
 
 void ResourceLimits::keep_limit(ResourceId resource) { states_[resource].is_limited = true; }
+
+void ResourceLimits::block_resource(ResourceId resource) {
+  State& state = states_[resource];
+  state.is_limited = state.is_blocked = true;
+}
 
 void ResourceLimits::add_late_request(ResourceList& resources, Time overtaking_time) {
   for (const ResourceId resource : std::exchange(resources, {})) {

@@ -32,9 +32,11 @@ class ResourceLimits {
   void start_request(const ResourceList& resources, Time now);
   void finish_request(const ResourceList& resources, Time start_time, bool has_succeeded);
 
-  // Call once per kLoadSampleInterval. It ends every limit that the next two methods do not renew.
+  // Call once per kLoadSampleInterval. It ends every limit that the next three methods do not renew.
   void adjust(Duration elapsed, Duration period);
   void keep_limit(ResourceId resource);
+  // Its backlog is of work that no request waits for, so successes say nothing about it.
+  void block_resource(ResourceId resource);
   // For a request that is older than the period. It ceases to count at, and `resources` loses, those where a
   // request that started after `overtaking_time` has succeeded. The others get a limit.
   void add_late_request(ResourceList& resources, Time overtaking_time);
@@ -47,6 +49,7 @@ class ResourceLimits {
     Time latest_start_time{};
     Time latest_succeeded_start_time{};
     bool is_limited = false;
+    bool is_blocked = false;
   };
 
   absl::flat_hash_map<ResourceId, State> states_;

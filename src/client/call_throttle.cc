@@ -8,8 +8,12 @@
 namespace twinstore {
 namespace {
 
-// A refusal lowers the limit by 1, so the node refuses this many attempts for each success.
-constexpr double kIncreasePerSuccess = 0.5;
+// For each success. A refusal lowers the limit by 1, so an overloaded node refuses this many attempts per
+// success.
+constexpr double kOverloadIncrease = 0.1;
+// From this long after the last retry delay.
+constexpr double kRecoveryIncrease = 0.5;
+constexpr Duration kRecoveryDelay = 200ms;
 // The limit ends this long after the last retry delay, if no call waits.
 constexpr Duration kLimitDuration = 1s;
 // Calls wait through a short overload. In a longer one, most would only fail later.
@@ -21,7 +25,7 @@ static_assert(kSweepInterval < kMaxWaitInLongOverload && kMaxWaitInLongOverload 
 }  // namespace
 
 bool CallThrottle::can_start_attempt() {
-  if (limit_ && queue_.empty() && runtime_.now() > limit_end_time_) limit_.reset();
+  if (limit_ && queue_.empty() && runtime_.now() > retry_time_ + kLimitDuration) limit_.reset();
   return endpoint_.is_suspect || (queue_.empty() && has_room());
 }
 
@@ -33,7 +37,8 @@ void CallThrottle::wait_for_start(Time expiry, WaitHandler handler) {
 
 void CallThrottle::record_reply(bool has_succeeded) {
   --attempt_count_;
-  if (limit_ && has_succeeded) *limit_ += kIncreasePerSuccess;
+  if (limit_ && has_succeeded)
+    *limit_ += runtime_.now() < retry_time_ + kRecoveryDelay ? kOverloadIncrease : kRecoveryIncrease;
   start_waiting_calls();
 }
 
@@ -53,7 +58,7 @@ void CallThrottle::start_waiting_calls() {
 void CallThrottle::record_overload(Duration retry_delay) {
   if (!limit_) limit_start_time_ = runtime_.now();
   limit_ = std::max(std::min<double>(limit_.value_or(attempt_count_), attempt_count_) - 1, 1.0);
-  limit_end_time_ = runtime_.now() + retry_delay + kLimitDuration;
+  retry_time_ = runtime_.now() + retry_delay;
   retry_delay_ = retry_delay;
   runtime_.schedule(retry_delay, lifetime_.bind([this] { record_reply(false); }));
 }
@@ -65,7 +70,8 @@ void CallThrottle::schedule_sweep() {
 
 void CallThrottle::sweep_queue() {
   const Time now = runtime_.now();
-  const bool is_long_overload = now - limit_start_time_ > kShortOverloadDuration && now < limit_end_time_;
+  const bool is_long_overload =
+      now - limit_start_time_ > kShortOverloadDuration && now < retry_time_ + kLimitDuration;
   const WaitResult result = endpoint_.is_suspect ? WaitResult::kEndpointIsSuspect : WaitResult::kExpired;
   std::vector<WaitHandler> handlers;
   for (Entry& entry : queue_) {

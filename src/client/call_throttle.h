@@ -49,7 +49,8 @@ class CallThrottle {
   int attempt_count_ = 0;
   std::optional<double> limit_;
   Time limit_start_time_{};
-  Time limit_end_time_{};
+  // When the latest retry delay ends.
+  Time retry_time_{};
   Duration retry_delay_{};
   std::deque<Entry> queue_;
   bool is_sweep_scheduled_ = false;

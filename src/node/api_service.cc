@@ -314,7 +314,7 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_metrics_
 }
 
 HandlerLoad ApiService::get_load() const {
-  if (admission_.is_refusing_counters()) return HandlerLoad::kOverloaded;
+  if (admission_.is_refusing_counters() || admission_.is_surge_waiting()) return HandlerLoad::kOverloaded;
   return admission_.has_waiting_counters() ? HandlerLoad::kCongested : HandlerLoad::kNormal;
 }
 
@@ -423,9 +423,17 @@ Completion<v1::CommitResponse> ApiService::make_outcome_completion(RpcCall& call
 void ApiService::declare_volumes(RpcCall& call, const std::vector<VolumeId>& volumes) {
   const ClusterMap& map = backend_.get_map();
   const std::set<VolumeId>& stopped = stopped_volumes_.list_volumes(map);
+  const std::vector<NodeId>& overloaded = admission_.get_overloaded_peers();
   for (const VolumeId volume : volumes) {
     if (stopped.contains(volume)) call.ticket->mark_as_blocked();
     call.ticket->add_resource(map.find_owner_node(volume));
+    // A commit does not wait for the other members, but adds to their backlog.
+    const wire::VolumeInfo* row = overloaded.empty() || !call.has_effects ? nullptr : map.find_volume(volume);
+    if (row == nullptr) continue;
+    for (const wire::Member& member : row->config().members()) {
+      const NodeId node = map.get_disk(member.disk()).node();
+      if (std::ranges::binary_search(overloaded, node)) call.ticket->add_resource(node);
+    }
   }
 }
 

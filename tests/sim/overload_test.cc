@@ -20,8 +20,9 @@ struct Surge {
 std::string format_surge(const testing::TestParamInfo<Surge>& info) {
   constexpr std::array kNames = {"Cpus", "OneCpu", "Link", "Disks", "HotKey", "SlowNode"};
   const Surge& surge = info.param;
-  return fmt::format("{}Of{}NodesAt{}x{}", kNames.at(static_cast<size_t>(surge.bottleneck)),
-                     2 * surge.nodes_per_site, surge.load, surge.has_retry_storm ? "InStorm" : "");
+  return fmt::format("{}Of{}NodesAt{}x{}{}", kNames.at(static_cast<size_t>(surge.bottleneck)),
+                     2 * surge.nodes_per_site, surge.load, surge.has_retry_storm ? "InStorm" : "",
+                     surge.seed == 1 ? "" : fmt::format("Seed{}", surge.seed));
 }
 
 // A transaction takes about 20 ms on all nodes together, and a refusal a hundredth of that.
@@ -139,6 +140,8 @@ TEST_P(SurgeTest, GoodputStaysAtTheCapacityAndEveryTransactionIsAnswered) {
 std::vector<Surge> list_surges() {
   std::vector<Surge> surges = {{.bottleneck = Bottleneck::kOneCpu, .load = 5},
                                {.bottleneck = Bottleneck::kSlowNode},
+                               {.bottleneck = Bottleneck::kSlowNode, .seed = 2},
+                               {.bottleneck = Bottleneck::kSlowNode, .seed = 5},
                                {.bottleneck = Bottleneck::kLink, .nodes_per_site = 8, .load = 3}};
   for (const Bottleneck bottleneck : {Bottleneck::kCpus, Bottleneck::kOneCpu})
     surges.push_back({.bottleneck = bottleneck, .load = 2, .has_retry_storm = true});
@@ -153,22 +156,28 @@ std::vector<Surge> list_surges() {
 
 INSTANTIATE_TEST_SUITE_P(Sweep, SurgeTest, testing::ValuesIn(list_surges()), format_surge);
 
-// Known issue F4: the backlog of a node with twice the others' costs is replication, which no window sees.
-TEST(OverloadTest, SlowNodeIsExpectedToCauseTimeouts) {
-  const SurgeResult result = run_surge({.bottleneck = Bottleneck::kSlowNode, .seed = 2});
-  EXPECT_GE(result.first_goodput_share, 0.7);
-  EXPECT_GE(result.goodput_share, kMinGoodputShare);
-  EXPECT_LT(result.timeout_share, 0.05);
-  ASSERT_TRUE(result.timeout_share >= kMaxTimeoutShare || result.later_failure_count > 0)
-      << "the bug is fixed: move the case to list_surges()";
-  GTEST_SKIP() << "expected failure: transactions time out behind the slow node's backlog";
-}
-
 TEST(OverloadTest, GoodputCollapsesWithoutAdmissionControl) {
   const double capacity = measure_capacity({});
   LimitedCluster cluster({}, AdmissionLaw::kOff);
   cluster.load.run_phase({2 * capacity}, 4s);
   EXPECT_LT(cluster.load.run_phase({2 * capacity}, 3s).transactions.goodput_per_second, 0.5 * capacity);
+}
+
+// Each disk's writes then grow and shrink, and take up to several hundred milliseconds.
+TEST(OverloadTest, SaturatedDisksAreNotEvicted) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    LimitedCluster cluster({.bottleneck = Bottleneck::kDisks, .nodes_per_site = 2, .seed = seed},
+                           AdmissionLaw::kOff);
+    const auto& volumes = cluster.scenario.get_cluster().get_map().get_volumes();
+    const auto sum_epochs = [&] {
+      Epoch sum = 0;
+      for (const auto& [id, volume] : volumes) sum += volume.config().epoch();
+      return sum;
+    };
+    const Epoch initial_sum = sum_epochs();
+    for (const int client_count : {32, 96}) cluster.load.measure_capacity(client_count, 3s);
+    EXPECT_EQ(sum_epochs(), initial_sum) << "seed " << seed;
+  }
 }
 
 // Faults that delay every commit, and leave the capacity far above the load.
