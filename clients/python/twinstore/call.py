@@ -281,7 +281,7 @@ class Call:
             if isinstance(reply, TwinstoreError) and is_throttled:
                 attempt.throttle.record_overload(now, reply.retry_after_seconds)
             else:
-                attempt.throttle.record_reply(has_succeeded=isinstance(reply, Reply))
+                attempt.throttle.record_reply(now, has_succeeded=isinstance(reply, Reply))
             if self.result is not None:
                 return
             if isinstance(reply, Reply):

@@ -4,8 +4,11 @@ import heapq
 import math
 from collections.abc import Callable
 
-# A refusal lowers the limit by 1, so the node refuses this many attempts for each success.
-INCREASE_PER_SUCCESS = 0.5
+# A refusal lowers the limit by 1, so an overloaded node refuses this many attempts for each success.
+OVERLOAD_INCREASE = 0.1
+# From this long after the last retry delay.
+RECOVERY_INCREASE = 0.5
+RECOVERY_DELAY_SECONDS = 0.2
 # The limit ends this long after the last retry delay, if no call waits.
 LIMIT_SECONDS = 1
 # Calls wait through a short overload. In a longer one, most would only fail later.
@@ -56,9 +59,10 @@ class Throttle:
     def record_start(self) -> None:
         self._attempt_count += 1
 
-    def record_reply(self, *, has_succeeded: bool) -> None:
+    def record_reply(self, now: float, *, has_succeeded: bool) -> None:
         self._attempt_count -= 1
-        self._limit += INCREASE_PER_SUCCESS * has_succeeded
+        is_recovering = now >= self._end_time - LIMIT_SECONDS + RECOVERY_DELAY_SECONDS
+        self._limit += (RECOVERY_INCREASE if is_recovering else OVERLOAD_INCREASE) * has_succeeded
         self._wake_first_waiter()
 
     def record_overload(self, now: float, retry_delay: float) -> None:
@@ -68,7 +72,7 @@ class Throttle:
         self._end_time = now + retry_delay + LIMIT_SECONDS
         self.retry_delay = retry_delay
         heapq.heappush(self._release_times, now + retry_delay)
-        self.record_reply(has_succeeded=False)
+        self.record_reply(now, has_succeeded=False)
 
     def _wake_first_waiter(self) -> None:
         if self._waiters:

@@ -266,7 +266,7 @@ export class Call {
     const isCounter = (this.request.headers["twinstore-priority"] ?? "counter") === "counter";
     const isThrottled = isCounter && reply instanceof ConnectError && reply.code === Code.ResourceExhausted && reply.metadata.has(OVERLOADED_HEADER);
     if (isThrottled) throttle.recordOverload(now, getRetryAfterMs(reply as ConnectError));
-    else throttle.recordReply(!(reply instanceof ConnectError));
+    else throttle.recordReply(now, !(reply instanceof ConnectError));
     if (this.result) return;
     const index = this.inFlight.indexOf(attempt);
     if (reply instanceof ConnectError) {

@@ -1,7 +1,10 @@
 // Limits the attempts in flight for one method of a node that has said that it is overloaded.
 
-/** A refusal lowers the limit by 1, so the node refuses this many attempts for each success. */
-const INCREASE_PER_SUCCESS = 0.5;
+/** A refusal lowers the limit by 1, so an overloaded node refuses this many attempts for each success. */
+const OVERLOAD_INCREASE = 0.1;
+/** From this long after the last retry delay. */
+const RECOVERY_INCREASE = 0.5;
+const RECOVERY_DELAY_MS = 200;
 /** The limit ends this long after the last retry delay, if no call waits. */
 const LIMIT_MS = 1000;
 /** Calls wait through a short overload. In a longer one, most would only fail later. */
@@ -57,9 +60,10 @@ export class Throttle {
     this.attemptCount++;
   }
 
-  recordReply(hasSucceeded: boolean): void {
+  recordReply(now: number, hasSucceeded: boolean): void {
     this.attemptCount--;
-    if (hasSucceeded) this.limit += INCREASE_PER_SUCCESS;
+    const isRecovering = now >= this.endTime - LIMIT_MS + RECOVERY_DELAY_MS;
+    if (hasSucceeded) this.limit += isRecovering ? RECOVERY_INCREASE : OVERLOAD_INCREASE;
     this.getFirstWaiter()?.();
   }
 
@@ -69,6 +73,6 @@ export class Throttle {
     this.endTime = now + retryDelayMs + LIMIT_MS;
     this.retryDelayMs = retryDelayMs;
     this.releaseTimes.push(now + retryDelayMs);
-    this.recordReply(false);
+    this.recordReply(now, false);
   }
 }

@@ -276,7 +276,7 @@ final class Call {
     if (isThrottled) {
       throttle.recordOverload(now, failure.retryAfterMs);
     } else {
-      throttle.recordReply(failure == null);
+      throttle.recordReply(now, failure == null);
     }
     if (isFinished()) return;
     if (failure != null) {

@@ -9,8 +9,11 @@ import java.util.PriorityQueue;
  * waiting call is identified by the function that wakes it.
  */
 final class Throttle {
-  /** A refusal lowers the limit by 1, so the node refuses this many attempts for each success. */
-  private static final double INCREASE_PER_SUCCESS = 0.5;
+  /** A refusal lowers the limit by 1, so an overloaded node refuses this many attempts for each success. */
+  private static final double OVERLOAD_INCREASE = 0.1;
+  /** From this long after the last retry delay. */
+  private static final double RECOVERY_INCREASE = 0.5;
+  private static final double RECOVERY_DELAY_MS = 200;
   /** The limit ends this long after the last retry delay, if no call waits. */
   private static final double LIMIT_MS = 1000;
   /** Calls wait through a short overload. In a longer one, most would only fail later. */
@@ -60,9 +63,10 @@ final class Throttle {
     attemptCount++;
   }
 
-  void recordReply(boolean hasSucceeded) {
+  void recordReply(double now, boolean hasSucceeded) {
     attemptCount--;
-    if (hasSucceeded) limit += INCREASE_PER_SUCCESS;
+    boolean isRecovering = now >= endTime - LIMIT_MS + RECOVERY_DELAY_MS;
+    if (hasSucceeded) limit += isRecovering ? RECOVERY_INCREASE : OVERLOAD_INCREASE;
     wakeFirstWaiter();
   }
 
@@ -72,7 +76,7 @@ final class Throttle {
     endTime = now + delayMs + LIMIT_MS;
     retryDelayMs = delayMs;
     releaseTimes.add(now + delayMs);
-    recordReply(false);
+    recordReply(now, false);
   }
 
   private void wakeFirstWaiter() {
