@@ -22,3 +22,5 @@ A write that waits for its thread [no longer counts](../decisions/log-writes.md#
 Those three were not explained; a log thread that itself gets no CPU for 200 ms still looks like a hung disk.
 
 **Cost.** Modelled hard disks and rate limits no longer lose their threads' wake-up times, so they are slightly faster.
+
+**Later.** A log thread that waits for a CPU in a write [is no stall either](../decisions/failure-detection.md#stalls-that-are-not-the-disks).

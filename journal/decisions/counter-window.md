@@ -1,6 +1,6 @@
 # Counter windows
 
-Model-written. [docs/admission.md](../../docs/admission.md#counters) has the rules and the final figures.
+Model-written. [docs/admission.md](../../docs/admission.md#counters) has the rules and the final figures. [counter-stages.md](counter-stages.md) has replaced the target and the test for an overload.
 
 ## Problem
 

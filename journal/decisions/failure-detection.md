@@ -134,3 +134,17 @@ A site that fails gradually still costs the duration of its failure plus about 0
 
 Model-written. The cover evicted a node that was cut from two of its site, although it had a volume's last copy. It now tries the cover without such nodes too, and takes it if that frees them of all cuts, loses no other last copy,
 and evicts at most a quarter of the working nodes. Without that bound, one isolated node would keep all others out, or leave a lone site with one disk group.
+
+## Stalls that are not the disk's
+
+Storing photos at full rate evicted 35 disks on 48 machines, and a thread that lost its CPU in a write looked like a hung disk (S26). The simulator showed the worst form: on saturated disks
+one false eviction caused a resynchronization, which caused the next, and goodput fell to 0. The evictions went on for over 20 s after the load. Its disks do not report the size of a write, so no allowance applied.
+
+| Change | Its own effect |
+|---|---|
+| A stall is no hang within three times what two disks of the site have lately finished, up to 1 s | `SaturatedDisksAreNotEvicted`: evictions in three of three seeds, and then in none. A real hang is found in 1 s instead of 0.2 s for the 5 to 10 s after such stalls. |
+| Letting the simulated disks report their writes' sizes instead | Also none. Not kept, because real stalls on a shared device have no size either. |
+| The stall of a log write restarts whenever the kernel shows its thread as runnable | A spinning thread reports no stall (`LogProgressTest`). The kernel's total of run queue time would not do: it grows only once the thread runs again. |
+| The allowance for each 256 KiB is deleted | The allowance by throughput covers it; no test changed. |
+
+Neither change was run with photos on 48 machines. The allowances for pauses and for a whole machine remain, because they cover stalls of the kernel's threads, and only those machines showed them.

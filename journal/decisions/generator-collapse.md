@@ -53,7 +53,7 @@ Real counters would each make a few of those handshakes. 20,000 connections were
 
 ## Not fixed
 
-- **The client library has no such protection** (C86). An application that starts calls at a fixed rate on a saturated loop can collapse in the same way. `twinstore-bench` also still starts arrivals from its timer, but ends a failing step early.
+- **The client library had no such protection** (C86), until [the queue moved there](counter-stages.md#clients) as `StartQueue`. An application that starts calls at a fixed rate on a saturated loop can collapse in the same way. `twinstore-bench` also still starts arrivals from its timer, but ends a failing step early.
 - **Refused lookups can take most of the nodes' CPU** (U9). With all servers on two shared cores, at 2,600 tx/s and 26,000 lookups a second, two South nodes served 48% of their requests during the outage, and 11% in the 135 s after North's start.
   They refused nearly all others explicitly, and North's rebuild did not finish. One core at 12,000 lookups a second gave 10%. Lookups are refused whenever commits are overloaded, and a refusal probably costs a large part of a lookup; that was not profiled.
   A throttle in the client would be the remedy, where one client sends enough requests to learn from.

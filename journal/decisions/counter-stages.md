@@ -1,0 +1,73 @@
+# Refusing only a proven overload
+
+Model-written. [docs/admission.md](../../docs/admission.md#counters) has the rules. Figures are single simulator runs unless stated.
+
+## Problem
+
+On 48 machines that were 60% idle, a site's loss under 2,000 tx/s and 20,000 lookups a second failed 396 of 16,000 transactions as overloaded (F9).
+The simulator fails 383 in 5 s with 48 nodes, of which eight are paused for a third of the time, for up to 250 ms at once. It takes slow machines or nearly full CPUs; a loss alone fails none.
+
+1. With a mean latency above the target of 100 ms, the [window](counter-window.md) shrinks whatever the cause.
+2. Its queue counted as an overload after 150 ms, and after 50 ms on every other node, which also lost their windows' minimum.
+3. Any refusal in the last second kept that state, so bursts prolonged it: 8 to 14% were still refused 4 s after the loss.
+4. The client's budget allowed a retry for a tenth of the calls, so the rest failed with 2.9 s left.
+
+The same simulation now has no failure and no busy reply. It was not repeated on real machines.
+
+## Each part's gain
+
+Each row turns one part off. "Stolen" is 12 nodes, four of them paused for half of the time.
+
+| Part | Case | With | Without |
+|---|---|---|---|
+| A target of 500 ms while nothing shows a backlog | Stolen: failed transactions | 0 | 133 |
+| Overtaken requests leave the window | A third of the commits on one key, at twice its capacity: tx/s, of 1,065 possible | 1,062 | 927 |
+| A limit for each resource | The same | 1,062 | 1,037 |
+| A late event loop counts as saturation | CPUs at 2x: goodput; timeouts | 114%; 0 | 76%; 165 |
+| A surge shortens the proof to 0.4 s | One CPU at 5x in a storm: goodput in the first second | 79% | 64% |
+| A surge that fills the loop needs no proof | One CPU at 5x, later code: the same | 86% | 68% |
+| Commits wait for an overloaded member (F4) | One node with twice the costs: seeds with timeouts | 0 of 5 | 1 of 5, with 75 |
+| Background work yields to a late event loop | A site's return: p99 in four runs, ms | 192 to 228 | 192 to 289 |
+| The client's throttle | One CPU at 5x in a storm: goodput | 101% | 13 to 24% |
+| No hedge after a saturated node's reply | Link at 2x | 96% | 95% |
+| A retry delay that grows | One CPU at 5x in a storm | 101% | 100% |
+| A proof of 1 s; its end below 5% refused; reads refused only if they compete | Stolen: failed transactions, without each | 0 | 0 |
+
+The last three rows show no gain by themselves. The retry delay is for thousands of clients that each send too little to throttle, and the simulation has 20.
+The proof, its end and the overtaking together removed the failures of the milder cases, before the long target existed.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| One target of 200 ms | Up to 49% timeouts on a full CPU. Its backlog is in the sockets, so no queue formed, and the rising latency was learned as the unloaded one. |
+| Judging the queue's length alone | A growing window shortens the queue without serving anything, so the overload was never proven. |
+| 500 ms until the overload is proven | No false refusal, but 71 to 87% goodput for 2 s, and saturated disks were evicted. |
+| A surge as a node's own rate | A failover doubles that, and a pause lowers what it is compared with. The cluster's rate does neither. |
+| Weighting a backlog's growth 2.5 times | Good surges, and 18 to 55 failures with stolen CPUs. |
+| Holding every request, newest first, instead of refusing | Not built. It starves the oldest of a failover's backlog, and each held request needs a connection. |
+| Not reading from a refused connection | Not built. A pool sends its next commit on that connection. |
+
+## Clients
+
+The earlier page rejected a throttle, because an office sends too few requests. A limit on the attempts in flight needs no statistics: with one call at a time it is the retry delay.
+Its increase per success is the number of refusals per success. With 20,000 lookups a second, whose refusal costs as much as their service, four nodes served 7,100 at 0.5, 9,000 at 0.2 and 9,500 at 0.1.
+
+The generator's [queue of arrivals](generator-collapse.md) moved into the C++ client (C86). At two and five times its own CPU's capacity of 10,000 calls, 3,923 and 833 succeeded before, and over 9,000 after.
+
+## Four nodes a site
+
+Real processes with modelled disks, at 2,000 tx/s, 20,000 lookups a second and 10 MB/s of photos. Servers, link and generators shared 10 cores. Each row is one run, and every history was valid.
+
+| Set-up | Failed | p99 of transactions; lookups, ms: healthy | The failover's 4 to 5 s | South alone | North returns |
+|---|---|---|---|---|---|
+| 20,000 connections from three `twinstore-lab workload` processes, 4 ms link | 0 | 17; 3 | 387; 327 | 9; 2 | **570; 454** |
+| `drill small-sites`, 9,000 connections, 6 generator threads, no link emulator | 0 | 5; 1 | 327; 290 | 5; 1 | 23; 9 |
+| The same with the link and 4 threads | 1,708, nearly all in the generator | 133; 87 | 689; 696 | 71; 41 | failed |
+
+The return misses the gate with 20,000 connections. The generators then make 10,000 handshakes on the same cores, so the product's share is not known.
+
+## Missed
+
+`drill surge --scenario cpu` gave 64 and 72% of the capacity at 2x, and 68 and 52% at 5x, on a busy machine. That is no better than before, although there were only 1.0 to 1.5 busy replies for each success.
+Its four nodes share one core, and each makes up to 100 handshakes a second for the pools that grew at the surge's start. At about 0.7 ms each, that would explain the loss; it was not profiled.
