@@ -32,7 +32,7 @@ struct ControllerOptions {
   wire::MapUpdate initial_map;
   FileSettings file_settings;
   Duration timestamp_sample_interval = kTimestampSampleInterval;
-  FeatureSupport features;
+  FeatureSupport features = {};
 };
 
 // Decides placement, ownership and repair order. It does no I/O of its own, and starts when constructed.
