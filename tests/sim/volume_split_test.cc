@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/etcd/recovered_map.h"
+#include "sim/loss_operator.h"
 #include "tests/sim/commit_log_test.h"
 #include "tests/sim/feed_checker.h"
 
@@ -269,6 +270,7 @@ class SlowPurgeTest : public VolumeSplitTest {
 TEST_F(SlowPurgeTest, S5_ScanOmitsForeignCells) {
   write_records("old");
   ASSERT_TRUE(start_split());
+  run_for(300ms);
   write_records("new");
   v1::ScanRequest request = make_scan();
   request.set_limit(2 * kKeyCount);
@@ -331,31 +333,79 @@ TEST_F(VolumeSplitTest, S7_FeedsContinueFromBeforeTheSplits) {
   for (const std::string& key : keys) EXPECT_EQ(feed.records[key].value().integer(), 15) << key;
 }
 
-TEST_F(VolumeSplitTest, S7_PageThatBeganBeforeTheSplitDoesNotPassIt) {
+TEST_F(VolumeSplitTest, S7_PageOfAnOutdatedMapDoesNotPassTheSplit) {
   FeedChecker feed;
+  Client& client = get_cluster().add_client(kNorth, {freeze_map_of_one_node()});
+  // A read ends with an epoch, so the position must be the last entry before the split.
   read_feed(feed, "north/");
-  const FaultId reads = hold_messages(Message::kChangeRead);
-  v1::ReadChangesRequest request;
-  request.set_prefix("north/");
-  request.set_token(feed.token);
-  ASSERT_TRUE(request_split(2));
-  std::optional<Result<v1::ReadChangesResponse>> page;
-  get_client().read_changes(request, {.timeout = 10s}, [&](auto result) { page = std::move(result); });
-  ASSERT_TRUE(wait_until([&] { return count_volumes() == 2; }));
-  // The child's log gets more entries than the parent's position covers, and the reverse.
+  read_feed(feed, "north/", get_scenario().put("south/x", "later").value().version());
+  ASSERT_TRUE(start_split() && wait_for_purges());
+  // The parent's log gets more entries than the child's.
   Timestamp version = 0;
   for (const std::string& key : {child_key_, parent_key_, parent_key_}) {
     version = get_scenario().commit(make_increments("", {key})).value().version();
     wait_for_volume_logs();
   }
-  get_network().remove_fault(reads);
+  v1::ReadChangesRequest request;
+  request.set_prefix("north/");
+  request.set_token(feed.token);
+  std::optional<Result<v1::ReadChangesResponse>> page;
+  client.read_changes(request, {}, [&](auto result) { page = std::move(result); });
+  run_for(50ms);
+  get_network().remove_fault(map_fault_);
   ASSERT_TRUE(wait_until([&] { return page.has_value(); }));
   feed.add_page(page->value());
-  for (int count = 0; count < 2; ++count) {
-    request.set_token(feed.token);
-    read_feed(feed, "north/", version);
-  }
+  read_feed(feed, "north/", version);
   EXPECT_EQ(feed.versions.size(), 3);
+}
+
+TEST_F(VolumeSplitTest, SiteThatMissedTheSplitCanBeSalvaged) {
+  write_records("old");
+  run_for(3s);
+  ASSERT_TRUE(start_split());
+  cut_power(get_cluster().list_nodes(kNorth));
+  ASSERT_TRUE(put_text("lost", child_key_) && wait_for_purges());
+  cut_power(get_cluster().list_nodes(kSouth));
+  restart(get_cluster().list_nodes(kNorth));
+  run_for(5s);
+  Client& client = *(client_ = &get_cluster().add_client(kNorth, get_cluster().list_nodes(kNorth)));
+  ASSERT_TRUE(get_scenario().wait_for_call<v1::ChangeResponse>([&](auto done) { declare_lost(client, {"south"}, done); }));
+  ASSERT_EQ(get_scenario().get_world().get_violation(), std::nullopt);
+  // The invariants assume that no committed entry is lost.
+  get_scenario().get_world().ignore_violations();
+  end_without_recovery();
+  v1::AcceptLossRequest request;
+  for (const auto& [id, volume] : get_map().get_all_volumes()) request.add_volumes(id);
+  for (const bool is_dry_run : {true, false}) {
+    request.set_is_dry_run(is_dry_run);
+    const auto response = get_scenario().wait_for_call<v1::ChangeResponse>(
+        [&](auto done) { client.call_admin<v1::ChangeResponse>("AcceptLoss", request, {}, done); });
+    ASSERT_TRUE(response) << response.error().message;
+    request.set_confirmation_code(response->confirmation_code());
+  }
+  run_for(10s);
+  EXPECT_EQ(scan_records(make_scan()).value(), records_);
+  EXPECT_TRUE(put_text("written", child_key_));
+  // The map shows the purges as finished, but the salvaged copies precede them.
+  for (const VolumeId volume : {1U, kChild}) {
+    const VolumeCells& stored = *get_cluster().get_disk(get_owner(volume)).get_visible_cells().find_volume(volume);
+    EXPECT_LT(stored.generations.begin()->second.size(), kKeyCount);
+  }
+}
+
+class SlowForkTest : public VolumeSplitTest {
+ protected:
+  void SetUp() override { start_cluster({.disk = {.write_latency = 150ms}}); }
+};
+
+TEST_F(SlowForkTest, S1_ForkThatNoDiskHasFinishedIsRepeated) {
+  write_records("old");
+  run_for(3s);
+  ASSERT_TRUE(start_split());
+  run_for(50ms);
+  restart(get_cluster().list_nodes());
+  ASSERT_TRUE(wait_for_full_redundancy());
+  EXPECT_EQ(scan_records(make_scan()).value(), records_);
 }
 
 class AutomaticSplitTest : public VolumeSplitTest {

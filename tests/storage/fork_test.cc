@@ -61,7 +61,7 @@ class ForkTest : public StoreFixture {
   uint64_t measure_file_bytes(std::string_view extension) const {
     std::set<ino_t> inodes;
     uint64_t bytes = 0;
-    for (const auto& path : find_files(get_disk_path("cells"), extension)) {
+    for (const auto& path : find_files(get_disk_path(extension == ".values" ? "cells/values" : "cells"), extension)) {
       struct stat attributes{};
       if (::stat(path.c_str(), &attributes) == 0 && inodes.insert(attributes.st_ino).second)
         bytes += attributes.st_blocks * S_BLKSIZE;
@@ -94,7 +94,7 @@ TEST_F(ForkTest, EachVolumeOutlastsTheOther) {
   fork_cells(kChild, kGrandchild);
   const uint64_t used_bytes = get_store().get_health().used_bytes;
   for (const CellSpace space : {kParent, kChild}) get_store().remove_volume(space.volume);
-  wait_until([&] { return find_files(get_disk_path("cells"), ".values").size() == 1; });
+  wait_until([&] { return find_files(get_disk_path("cells/values"), ".values").size() == 1; });
   run_loop_for(200ms);
   EXPECT_GT(get_store().get_health().used_bytes, used_bytes * 9 / 10);
   restart_process();
