@@ -98,7 +98,7 @@ DiskHealth SimulatedStore::get_health() const {
       health.deletion_room_bytes = compute_room(99);
     }
   } else {
-    health.usage = std::make_shared<const DiskUsage>(DiskUsage{health.used_bytes, health.large_volumes});
+    health.usage = std::make_shared<const DiskUsage>(DiskUsage{health.used_bytes, health.large_volumes, {}});
   }
   if (sync_start_time_) health.stall = world_.now() - *sync_start_time_;
   if (probe_start_time_) health.stall = std::max(health.stall, world_.now() - *probe_start_time_);

@@ -22,6 +22,17 @@ constexpr uint64_t kMaxPurgingBytes = uint64_t{1} << 30;
 // split by this fraction: it has then halved, or the volume has gained that much.
 constexpr double kMinSizeChange = 0.25;
 
+// One of the two volumes may rewrite its half of a shared table before the other frees that table. Value
+// files are never rewritten.
+bool has_room_for_split(const wire::DiskReport& report, VolumeId volume, uint64_t volume_bytes) {
+  const auto& volumes = report.usage().volumes();
+  const auto measured = std::ranges::find(volumes, volume, &wire::VolumeBytes::volume);
+  const uint64_t table_bytes =
+      volume_bytes - (measured == volumes.end() ? 0 : std::min(volume_bytes, measured->value_bytes()));
+  return static_cast<double>(report.used_bytes()) + (static_cast<double>(table_bytes) / 2) <=
+         kMaxCopyFraction * static_cast<double>(report.capacity_bytes());
+}
+
 // The changes of one revision.
 class SplitPlan {
  public:
@@ -142,12 +153,9 @@ class SplitPlan {
           disk.report->is_migrating())
         return false;
       const PurgingCopies& purging = purging_copies_[member.disk()];
-      // One of the two volumes may rewrite its half of a shared table before the other frees it.
-      const bool has_room =
-          static_cast<double>(disk.report->used_bytes()) + (static_cast<double>(bytes) / 2) <=
-          kMaxCopyFraction * static_cast<double>(disk.report->capacity_bytes());
-      return has_room && (purging.count == 0 || (purging.count + 2 <= kMaxPurgingCopyCount &&
-                                                 purging.bytes + (2 * bytes) <= kMaxPurgingBytes));
+      return has_room_for_split(*disk.report, volume.id(), bytes) &&
+             (purging.count == 0 ||
+              (purging.count + 2 <= kMaxPurgingCopyCount && purging.bytes + (2 * bytes) <= kMaxPurgingBytes));
     });
   }
 

@@ -245,6 +245,10 @@ void DiskSet::add_usage(wire::NodeReport& report) const {
     if (!usage) continue;
     disk.mutable_usage()->set_used_bytes(usage->used_bytes);
     add_volume_bytes(usage->volume_bytes, *disk.mutable_usage()->mutable_volumes());
+    for (wire::VolumeBytes& volume : *disk.mutable_usage()->mutable_volumes()) {
+      if (const auto found = usage->value_bytes.find(volume.volume()); found != usage->value_bytes.end())
+        volume.set_value_bytes(found->second);
+    }
   }
 }
 

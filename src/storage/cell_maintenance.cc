@@ -127,8 +127,10 @@ void CellMaintenance::update_large_volumes() {
       queue_, WorkClass::kBatch,
       [database = database_, volumes = cells_.list_volumes()]() -> Result<DiskUsage> {
         DiskUsage usage;
-        for (const VolumeId volume : volumes)
+        for (const VolumeId volume : volumes) {
           usage.volume_bytes[volume] = database->estimate_volume_bytes(volume);
+          usage.value_bytes[volume] = database->get_values().estimate_volume_bytes(volume);
+        }
         return usage;
       },
       [this, min_bytes](DiskUsage usage) {

@@ -163,6 +163,8 @@ inline constexpr double kMinReportedVolumeFraction = 0.2;
 struct DiskUsage {
   uint64_t used_bytes = 0;
   std::map<VolumeId, uint64_t> volume_bytes;
+  // The part of each that is in value files, which no compaction rewrites. It may omit volumes.
+  std::map<VolumeId, uint64_t> value_bytes;
 };
 
 struct DiskHealth {

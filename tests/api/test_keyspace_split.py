@@ -87,5 +87,21 @@ class AutomaticSplitTest(SplitTestCase):
         self.assertTrue(self.scan_values("photos/") == photos)
 
 
+class FullVolumeSplitTest(SplitTestCase):
+    lab_options = "--nodes-per-site 2 --disks-per-node 1 --disk-groups 2 --copies-per-site 1 --disk-mode modelled"
+    lab_options += " --volumes 1 --log-retention-mib 4"
+
+    def test_large_values_need_no_room(self) -> None:
+        self.run_command("settings set storage.auto_split=off")
+        for index in range(300):
+            self.client.commit([Put(f"north/{index}", os.urandom(400_000))])
+        self.set_disk_capacity(180, *(node["name"] for node in self.get_status()["nodes"]))
+        self.wait_for_status(lambda status: has_finding(status, "VOLUMES_FULL"))
+        self.run_command("keyspace split north --volumes 2")
+        self.wait_for_volumes("north", 2)
+        self.wait_for_status(lambda status: not has_finding(status, "VOLUMES_FULL"))
+        self.assertTrue(self.client.commit([Put("north/new", "text")]))
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -369,7 +369,8 @@ TEST_F(VolumeSplitTest, SiteThatMissedTheSplitCanBeSalvaged) {
   restart(get_cluster().list_nodes(kNorth));
   run_for(5s);
   Client& client = *(client_ = &get_cluster().add_client(kNorth, get_cluster().list_nodes(kNorth)));
-  ASSERT_TRUE(get_scenario().wait_for_call<v1::ChangeResponse>([&](auto done) { declare_lost(client, {"south"}, done); }));
+  ASSERT_TRUE(get_scenario().wait_for_call<v1::ChangeResponse>(
+      [&](auto done) { declare_lost(client, {"south"}, done); }));
   ASSERT_EQ(get_scenario().get_world().get_violation(), std::nullopt);
   // The invariants assume that no committed entry is lost.
   get_scenario().get_world().ignore_violations();
@@ -388,7 +389,8 @@ TEST_F(VolumeSplitTest, SiteThatMissedTheSplitCanBeSalvaged) {
   EXPECT_TRUE(put_text("written", child_key_));
   // The map shows the purges as finished, but the salvaged copies precede them.
   for (const VolumeId volume : {1U, kChild}) {
-    const VolumeCells& stored = *get_cluster().get_disk(get_owner(volume)).get_visible_cells().find_volume(volume);
+    const VolumeCells& stored =
+        *get_cluster().get_disk(get_owner(volume)).get_visible_cells().find_volume(volume);
     EXPECT_LT(stored.generations.begin()->second.size(), kKeyCount);
   }
 }

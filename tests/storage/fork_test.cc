@@ -61,7 +61,8 @@ class ForkTest : public StoreFixture {
   uint64_t measure_file_bytes(std::string_view extension) const {
     std::set<ino_t> inodes;
     uint64_t bytes = 0;
-    for (const auto& path : find_files(get_disk_path(extension == ".values" ? "cells/values" : "cells"), extension)) {
+    for (const auto& path :
+         find_files(get_disk_path(extension == ".values" ? "cells/values" : "cells"), extension)) {
       struct stat attributes{};
       if (::stat(path.c_str(), &attributes) == 0 && inodes.insert(attributes.st_ino).second)
         bytes += attributes.st_blocks * S_BLKSIZE;
