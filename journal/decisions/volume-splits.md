@@ -29,4 +29,13 @@ because foreign cells stay in the reported size until their tables are compacted
 
 - A backup resumes a partition on a new snapshot. With partitions by index modulo count, a split moved keys between partitions, and a resumed base would have lacked them (S6). Found by reading the backup.
 - Splits first waited for restores. Seeds with an abandoned restore then never finished their splits. Restores route each commit by the present map, so the wait was dropped.
+- Format 2 hashed a request volume by volume, so after a split a resend of such a transaction got `already_exists`. The test on released data found it; the hash now groups by initial volume.
+- The room check first counted half of the whole volume. A volume of photos on a disk that was 85% full could then never split, although value files are not rewritten. It counts only tables.
 - Punching a hole for one volume would destroy the other's value in a shared file. The reclaimer punches only what all linking generations have released.
+
+## Checks
+
+G1's script (one volume, 300 MiB disks, 2 and then 4 nodes a site, no command) used to be refused with the site 27% full. Continued at about 3 MB/s, it is now refused at 86%, with 8 volumes.
+At about 10 MB/s, and with the first room check, the writes outran splits and moves at 56%.
+
+Scripted tests catch all ten planted bugs `s1_` to `s7_`. Of six that were also run on 120 seeds, five were caught there; a scan that keeps its outdated volumes was not.
