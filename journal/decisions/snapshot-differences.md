@@ -63,6 +63,6 @@ And the garbage of a discarded attempt has the same file names as the next one, 
 
 ## Trimming below a diverged base
 
-The log trims by index alone. A copy whose base had left the lineage acknowledged entries at lower indexes, and its disk trimmed them as applied. `R1EntriesBelowADivergedBaseAreNotTrimmed` reproduced that on a real store.
+The log trims by index alone. A copy whose base had left the lineage acknowledged entries at lower indexes, and its disk trimmed them as applied. `C14EntriesBelowADivergedBaseAreNotTrimmed` reproduced that on a real store.
 It needs an earlier loss of history, and a log beyond its retention during the rebuild. Such a copy now lowers its trim index to 0, durably, before it stores an entry.
 An epoch in the generation's state was rejected: the old formats have none, and the store trims before any replica is loaded.

@@ -107,7 +107,7 @@ TEST_F(ResynchronizationTest, TrimmedLogCostsAFractionOfTheVolume) {
   EXPECT_LT(*fetched_bytes, kRecordCount * kValueBytes / 10);
 }
 
-TEST_F(ResynchronizationTest, R2CellsThatTheBaseShouldHaveAreFetchedIfItDiffers) {
+TEST_F(ResynchronizationTest, C15CellsThatTheBaseShouldHaveAreFetchedIfItDiffers) {
   ASSERT_NO_FATAL_FAILURE(change_records_without_north());
   Disk& disk = get_cluster().get_disk(stale_disk_);
   DiskImage image = disk.get_image();

@@ -73,7 +73,7 @@ TEST_F(LogRetentionTest, ReleasedRecordsAreTrimmedAfterALargeHeaderAndUnreleased
 }
 
 // After a loss, a copy that had applied index 100 acknowledges the entries of a history that forked at 10.
-TEST_F(StoreFixture, R1EntriesBelowADivergedBaseAreNotTrimmed) {
+TEST_F(StoreFixture, C14EntriesBelowADivergedBaseAreNotTrimmed) {
   constexpr VolumeId kVolume = 1;
   constexpr VolumeId kOtherVolume = 2;
   reopen_disk();

@@ -283,7 +283,7 @@ TEST_F(TransferTest, BaseThatLacksACellRejectsOnlyThatChunk) {
   }
 }
 
-TEST(BaseMatcherTest, R2DigestRevealsACellWithTheSameFingerprint) {
+TEST(BaseMatcherTest, C15DigestRevealsACellWithTheSameFingerprint) {
   ChunkWriter writer(false, 0);
   writer.add_base_cell("key", 0);
   const std::string chunk = writer.finish({.is_last = true});
