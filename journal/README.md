@@ -3,6 +3,19 @@
 Why Twinstore is built as it is: the options, their numbers, and what failed. All entries are model-written, and describe the code at their time.
 [status.md](status.md) has the present figures, misses and open bugs.
 
+## Lessons
+
+Each page has a subsystem's reusable rules, with the failure or wrong guess behind each.
+
+- [Transactions and exactly once](lessons/transactions.md)
+- [Replication and recovery](lessons/replication.md)
+- [Storage](lessons/storage.md)
+- [Failure detection and controllers](lessons/failure-detection.md)
+- [Admission and overload](lessons/admission.md)
+- [Backup and restore](lessons/backup.md)
+- [Clients](lessons/clients.md)
+- [Testing and measuring](lessons/testing.md)
+
 ## Decisions
 
 | Subject | Entries |
