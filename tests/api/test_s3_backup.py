@@ -11,6 +11,7 @@ import subprocess
 import tempfile
 import threading
 import unittest
+from pathlib import Path
 from unittest import mock
 
 from backup_test_case import BackupTestCase, wait_until
@@ -23,9 +24,15 @@ SERVICES = ("master", "volume", "filer", "s3")
 
 
 def find_free_ports(count: int) -> list[int]:
-    with contextlib.ExitStack() as stack:
-        ports = [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)]
-    return ports
+    """Return ports above the ephemeral range, which no outgoing connection takes before the server binds them."""
+    last_ephemeral_port = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[1])
+    ports = []
+    for port in range(last_ephemeral_port + 1, 2**16):
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            ports.append(port)
+        if len(ports) == count:
+            return ports
+    raise OSError(f"fewer than {count} ports are free above {last_ephemeral_port}")
 
 
 def make_environment(endpoint: str) -> dict[str, str]:

@@ -72,6 +72,31 @@ TEST_F(LogRetentionTest, ReleasedRecordsAreTrimmedAfterALargeHeaderAndUnreleased
   EXPECT_EQ(restored_state.get_retained_bytes(), state_.get_retained_bytes());
 }
 
+TEST_F(StoreFixture, VolumesAreFlushedInTurnBeforeTheLogIsTrimmed) {
+  constexpr VolumeId kVolumeCount = 14;
+  constexpr VolumeId kBusyVolume = kVolumeCount + 1;
+  options_.log_retention_bytes = 4 << 20;
+  restart_process();
+  for (VolumeId volume = 1; volume <= kVolumeCount; ++volume) {
+    append_entries(volume, 1, 1);
+    get_store().write({.space = {volume, 0}, .header = "header", .applied_index = 1}, [] {});
+  }
+  // 3.9 MB in all, which is more than seven segments and less than the retention.
+  for (LogIndex index = 1; index <= 180; ++index) {
+    append_entries(kBusyVolume, index, index);
+    // The next segment is created in the background.
+    if (index % 5 == 0) write_cells(kBusyVolume, {}, index);
+  }
+  ASSERT_EQ(get_store().get_runs(1).size(), 1);
+
+  restart_process();
+  const auto flushed_count = std::ranges::count_if(disk_.volumes, [&](const StoredVolume& volume) {
+    return volume.id != kBusyVolume && !volume.header.empty();
+  });
+  EXPECT_GE(flushed_count, 2);
+  EXPECT_LE(flushed_count, kVolumeCount / 2);
+}
+
 // After a loss, a copy that had applied index 100 acknowledges the entries of a history that forked at 10.
 TEST_F(StoreFixture, C14EntriesBelowADivergedBaseAreNotTrimmed) {
   constexpr VolumeId kVolume = 1;
