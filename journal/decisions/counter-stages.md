@@ -71,3 +71,15 @@ The return misses the gate with 20,000 connections. The generators then make 10,
 
 `drill surge --scenario cpu` gave 64 and 72% of the capacity at 2x, and 68 and 52% at 5x, on a busy machine. That is no better than before, although there were only 1.0 to 1.5 busy replies for each success.
 Its four nodes share one core, and each makes up to 100 handshakes a second for the pools that grew at the surge's start. At about 0.7 ms each, that would explain the loss; it was not profiled.
+
+## Lookups with a reader's token
+
+`LookupLimiter` was written beside these stages, and lowered the lookups' rate whenever counters waited on any node. That brought F9 back for readers, which `SiteLossTest` had not used.
+
+| Lookups are limited while | Failed of 35,000 lookups: stolen CPUs; nearly full CPUs |
+|---|---|
+| Counters wait on any node | 3,127 and 3,533, in either order |
+| This node's windows are saturated, or counters are refused | 0; 432 |
+| **Counter requests are refused** | 0; 0 |
+
+A flood of lookups still fails no transaction from its third second. Its first two were not compared.

@@ -299,7 +299,8 @@ bool AdmissionController::has_waiting_counters() const {
 void AdmissionController::adjust(Duration elapsed) {
   if (elapsed <= 0ns) return;
   adjust_counter_windows(elapsed);
-  lookup_limiter_.adjust(elapsed, load_.must_background_work_yield() && do_reads_compete());
+  // Counters that merely wait, as after a failover, are no reason: their queue drains with the lookups.
+  lookup_limiter_.adjust(elapsed, load_.must_refuse_background_work() && do_reads_compete());
   adjust_retry_delay(elapsed);
   release_stalled_writes();
   turn_.adjust();

@@ -13,7 +13,7 @@ class LookupLimiter {
   // A request of a token that can write.
   void record_transaction_request() { ++transaction_count_; }
   bool try_admit_lookup();
-  // Call once per kLoadSampleInterval. `is_congested`: counters wait for something that lookups use too.
+  // Call once per kLoadSampleInterval. `is_congested`: counters are refused for lack of what lookups use too.
   void adjust(Duration elapsed, bool is_congested);
   [[nodiscard]] bool is_limiting() const { return max_rate_ != kNoLimit; }
 

@@ -13,6 +13,8 @@ struct SiteLoss {
   Duration local_latency = 1200us;
   // Of South's nodes, which the hypervisor pauses for a quarter of the time, and for up to 250 ms at once.
   PeerId stolen_node_count = 0;
+  // The lookups then rank below transactions.
+  bool has_reader_token = false;
 };
 
 class SiteLossTest : public testing::TestWithParam<SiteLoss> {
@@ -43,6 +45,7 @@ class SiteLossTest : public testing::TestWithParam<SiteLoss> {
 TEST_P(SiteLossTest, FailsNoCounterRequestThatTheOtherSiteCanCarry) {
   // Each node has the load of one of 48 under 2,000 transactions and 20,000 lookups a second.
   constexpr CounterLoad::ByKind<double> kRates{.transactions = 500, .lookups = 5000};
+  if (GetParam().has_reader_token) load.add_lookup_agency("reader", 8);
   for (PeerId index = 1; index <= GetParam().stolen_node_count; ++index) steal_cpu(kNodesPerSite + index);
   const CounterLoad::Phase& healthy = load.run_phase(kRates, 3s);
   for (const PeerId peer : cluster.list_peers(kNorth)) cluster.cut_power(peer);
@@ -58,7 +61,17 @@ INSTANTIATE_TEST_SUITE_P(
     Sweep, SiteLossTest,
     testing::Values(SiteLoss{.name = "StolenCpus", .cpu_cost = 80us, .stolen_node_count = 3},
                     SiteLoss{.name = "NearlyFullCpus", .cpu_cost = 172us},
-                    SiteLoss{.name = "SlowNetwork", .cpu_cost = 80us, .local_latency = 25ms}),
+                    SiteLoss{.name = "SlowNetwork", .cpu_cost = 80us, .local_latency = 25ms},
+                    SiteLoss{.name = "StolenCpusWithReaders",
+                             .cpu_cost = 80us,
+                             .stolen_node_count = 3,
+                             .has_reader_token = true},
+                    SiteLoss{
+                        .name = "NearlyFullCpusWithReaders", .cpu_cost = 172us, .has_reader_token = true},
+                    SiteLoss{.name = "SlowNetworkWithReaders",
+                             .cpu_cost = 80us,
+                             .local_latency = 25ms,
+                             .has_reader_token = true}),
     [](const auto& info) { return info.param.name; });
 
 TEST(CounterIsolationTest, OverloadedKeyRefusesOnlyItsOwnCommits) {

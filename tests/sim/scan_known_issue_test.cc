@@ -1,4 +1,4 @@
-// Expected failures of scans. Each test asserts that a known issue shows, and is then reported as skipped.
+// Known issues of scans. The test of an open one asserts that it shows, and is then reported as skipped.
 #include "scan/replica_scrubber.h"
 #include "tests/sim/scenario_test.h"
 
@@ -34,7 +34,7 @@ class ScanKnownIssueTest : public ScenarioTest {
 };
 
 // B27
-TEST_F(ScanKnownIssueTest, PageIsExpectedToWaitSecondsForAnIsolatedNode) {
+TEST_F(ScanKnownIssueTest, PagesDoNotWaitForAnIsolatedNode) {
   start_cluster(2);
   ASSERT_TRUE(put_text("text"));
   isolate_north();
@@ -44,9 +44,8 @@ TEST_F(ScanKnownIssueTest, PageIsExpectedToWaitSecondsForAnIsolatedNode) {
   for (int count = 0; count < 2; ++count) {
     const Time start_time = get_time();
     ASSERT_TRUE(read_page(client));
-    ASSERT_GT((get_time() - start_time) / 1ms, 5000) << "the bug is fixed: require a lower latency";
+    EXPECT_LT((get_time() - start_time) / 1ms, 100);
   }
-  GTEST_SKIP() << "expected failure: each page takes over 5 s, although South serves";
 }
 
 // S22: without the verdict, each compared copy assumes that it was outvoted.
