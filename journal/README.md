@@ -55,7 +55,7 @@ Each page has a subsystem's reusable rules, with the failure or wrong guess behi
 - [Promises checked against recorded histories at ec62fd5](measurements/promise-check-ec62fd5.md)
 - [Promises checked against recorded histories](measurements/promise-check.md)
 - [Failover and throughput on 48 machines](measurements/scale.md)
-- [The new commit path against 160e5a6 and PostgreSQL](measurements/commit-path-against-postgresql.md)
+- [The commit path against PostgreSQL and 160e5a6](measurements/commit-path-against-postgresql.md)
 - [Throughput](measurements/throughput.md)
 - [Where the time goes, on 48 machines](measurements/where-the-time-goes.md)
 
