@@ -151,7 +151,7 @@ Result<> RestoreOperator::run_restore(Client& client, const RestoreRun& run) {
   BlockingClient blocking_client(client);
   const BackupObserver observer = make_observer(world_);
   const Result<RestoreCounts> counts =
-      compare_backup(blocking_client, kCallOptions, *source, observer)
+      compare_backup(blocking_client, kCallOptions, *source, existing, observer)
           .and_then([&](const RestoreCounts& comparison) {
             return restore_backup(blocking_client, kCallOptions, *source, existing, comparison, observer);
           });

@@ -33,8 +33,9 @@ class TaskDispatcher;
 struct RestoreOptions {
   // If null, this process reads all parts.
   TaskDispatcher* nodes = nullptr;
-  // compare_backup() takes a keyspace that the cluster lacks as empty, instead of failing.
-  bool allows_missing_keyspaces = false;
+  // The caller adds those that the cluster lacks, after compare_backup() has taken them as empty. Records of
+  // any other missing keyspace fail the restore.
+  std::set<std::string, std::less<>> added_keyspaces;
   // If set, runs just before keyspaces take writes again, with those that will not yet.
   std::function<Result<>(const std::set<std::string>& unfinished_keyspaces)> prepare_service;
 };
@@ -42,7 +43,7 @@ struct RestoreOptions {
 // Verifies the whole backup and compares it with the cluster. Writes nothing. Like restore_backup(), it omits
 // the keyspaces that an interrupted run has finished.
 Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
-                                     const BackupObserver& observer,
+                                     ExistingRecords existing, const BackupObserver& observer,
                                      const RestoreOptions& restore_options = {});
 
 // Fails if the backup has no outcomes, the cluster lacks them too, and a transaction in the backup is recent

@@ -1,5 +1,8 @@
 #include <xxhash.h>
 
+#include <ranges>
+#include <thread>
+
 #include "backup/backup.h"
 #include "backup/range_merger.h"
 #include "backup/restore_session.h"
@@ -13,6 +16,7 @@ namespace {
 
 // The time within which a client may resend a transaction.
 constexpr Duration kResendPeriod = 24h;
+constexpr Duration kKeyspacePollInterval = 50ms;
 
 // Calls `visit` with each keyspace of the cluster in `range`, until it fails.
 Result<> visit_keyspaces(BlockingClient& client, CallOptions options, const KeyRange& range,
@@ -62,21 +66,33 @@ struct RestorePlan {
   std::set<std::string> finished_keyspaces;
 };
 
-Result<RestorePlan> plan_restore(BlockingClient& client, CallOptions options, const RestoreSource& source) {
+// Whether the latest restore of any of `keys` is a finished part of `job_id`, with a result that `existing`
+// accepts.
+bool has_job_finished(const std::vector<RestoreEntry>& entries, const KeyRange& keys,
+                      const std::string& job_id, ExistingRecords existing) {
+  for (const RestoreEntry& entry : std::views::reverse(entries)) {
+    if (entry.range.intersect(keys).is_empty()) continue;
+    return entry.restore.job_id() == job_id && entry.restore.end_version() != 0 &&
+           (!entry.restore.keeps_existing() || existing == ExistingRecords::kKeep);
+  }
+  return false;
+}
+
+Result<RestorePlan> plan_restore(BlockingClient& client, CallOptions options, const RestoreSource& source,
+                                 ExistingRecords existing) {
   const auto list =
       client.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options);
   if (!list) return tl::unexpected(list.error());
   const KeyRange range = KeyRange::from_bounds(source.description);
+  const std::string job_id = make_job_id(source.description);
   const std::vector<RestoreEntry> entries = decode_restores(list->restores(), {});
-  std::vector<KeyRange> unfinished_ranges;
   bool is_resumed = false;
   bool is_divided = source.repository != nullptr;
   for (auto entry = entries.begin(); entry != entries.end(); ++entry) {
     if (std::any_of(entry, entries.end(),
                     [&](const RestoreEntry& later) { return later.ends_restore(*entry); }))
       continue;
-    unfinished_ranges.push_back(entry->range);
-    is_resumed |= entry->restore.job_id() == make_job_id(source.description);
+    is_resumed |= entry->restore.job_id() == job_id;
     // Only one restore of all its keys ends it.
     if (get_keyspace_name(entry->restore.prefix()).empty() && range.intersect(entry->range) == entry->range)
       is_divided = false;
@@ -85,8 +101,8 @@ Result<RestorePlan> plan_restore(BlockingClient& client, CallOptions options, co
   for (const v1::ListRestoresResponse::Keyspace& keyspace : list->keyspaces()) {
     const std::string& name = keyspace.name();
     if (!is_divided || !range.overlaps_keyspace(name)) continue;
-    const auto overlaps_keyspace = [&](const KeyRange& keys) { return keys.overlaps_keyspace(name); };
-    if (is_resumed && std::ranges::none_of(unfinished_ranges, overlaps_keyspace)) {
+    const KeyRange keys = range.intersect(KeyRange::from_prefix(name + '/'));
+    if (is_resumed && has_job_finished(entries, keys, job_id, existing)) {
       plan.finished_keyspaces.insert(name);
     } else {
       plan.keyspaces.push_back(name);
@@ -94,6 +110,23 @@ Result<RestorePlan> plan_restore(BlockingClient& client, CallOptions options, co
   }
   if (plan.keyspaces.size() + plan.finished_keyspaces.size() < 2) plan.keyspaces.clear();
   return plan;
+}
+
+// A plan that has every keyspace with records. A node may not yet list a keyspace that has had no commit.
+Result<RestorePlan> wait_for_complete_plan(BlockingClient& client, CallOptions options,
+                                           const RestoreSource& source, ExistingRecords existing,
+                                           const RestoreCounts& comparison) {
+  for (const auto deadline = std::chrono::steady_clock::now() + options.timeout;;) {
+    Result<RestorePlan> plan = plan_restore(client, options, source, existing);
+    if (!plan) return plan;
+    const auto missing = std::ranges::find_if(comparison.keyspace_bytes(), [&](const auto& entry) {
+      return !plan->volume_counts.contains(entry.first);
+    });
+    if (missing == comparison.keyspace_bytes().end()) return plan;
+    if (std::chrono::steady_clock::now() > deadline)
+      return make_error(ErrorCode::kUnavailable, "the cluster does not list keyspace {}", missing->first);
+    std::this_thread::sleep_for(kKeyspacePollInterval);
+  }
 }
 
 Result<> restore_outcomes(BlockingClient& client, CallOptions options, const RestoreSource& source,
@@ -108,8 +141,9 @@ Result<> restore_outcomes(BlockingClient& client, CallOptions options, const Res
 }  // namespace
 
 Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
-                                     const BackupObserver& observer, const RestoreOptions& restore_options) {
-  const Result<RestorePlan> plan = plan_restore(client, options, source);
+                                     ExistingRecords existing, const BackupObserver& observer,
+                                     const RestoreOptions& restore_options) {
+  const Result<RestorePlan> plan = plan_restore(client, options, source, existing);
   if (!plan) return tl::unexpected(plan.error());
   bool has_old_outcomes = false;
   const auto check_outcome = [&](const v1::Record& cell) -> Result<> {
@@ -169,7 +203,7 @@ Result<> check_resend_safety(BlockingClient& client, CallOptions options, const 
 Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
                                      ExistingRecords existing, const RestoreCounts& comparison,
                                      const BackupObserver& observer, const RestoreOptions& restore_options) {
-  Result<RestorePlan> plan = plan_restore(client, options, source);
+  Result<RestorePlan> plan = wait_for_complete_plan(client, options, source, existing, comparison);
   if (!plan) return tl::unexpected(plan.error());
   std::ranges::stable_sort(plan->keyspaces, {}, [&](const std::string& keyspace) {
     return comparison.keyspace_bytes().contains(keyspace) ? comparison.keyspace_bytes().at(keyspace) : 0;

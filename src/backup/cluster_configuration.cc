@@ -32,6 +32,13 @@ Result<wire::ClusterSettings> read_configuration(BlockingClient& client, CallOpt
   return configuration;
 }
 
+std::set<std::string, std::less<>> list_saved_keyspaces(const Repository& repository) {
+  std::set<std::string, std::less<>> names;
+  for (const wire::KeyspaceInfo& keyspace : repository.get_catalog().configuration().keyspaces())
+    names.insert(keyspace.name());
+  return names;
+}
+
 Result<> ConfigurationRestorer::apply_change(std::string_view method,
                                              const google::protobuf::Message& request) {
   const auto change = client_.call_admin<v1::ChangeResponse>(method, request, options_);

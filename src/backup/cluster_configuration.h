@@ -14,6 +14,10 @@ namespace twinstore {
 Result<wire::ClusterSettings> read_configuration(BlockingClient& client, CallOptions options,
                                                  const Repository& repository);
 
+// The keyspaces of the backup's configuration. It may be older or newer than the restored moment, and so lack
+// some that have records.
+std::set<std::string, std::less<>> list_saved_keyspaces(const Repository& repository);
+
 // Adds a backup's configuration to a cluster. It removes nothing, and each method may be repeated.
 class ConfigurationRestorer {
  public:

@@ -4,6 +4,7 @@
 #include <future>
 #include <semaphore>
 
+#include "backup/cluster_configuration.h"
 #include "backup/restore_part.h"
 #include "backup/stored_record_reader.h"
 #include "backup/task_dispatcher.h"
@@ -30,16 +31,17 @@ const v1::GetRoutesResponse::Node& find_part_owner(const v1::GetRoutesResponse& 
 }  // namespace
 
 Result<> RangeMerger::check_keyspace(std::string_view name) const {
-  if (restore_options_.allows_missing_keyspaces || volume_counts_.contains(std::string(name))) return {};
+  if (restore_options_.added_keyspaces.contains(name) || volume_counts_.contains(std::string(name)))
+    return {};
   const auto count = source_.volume_counts.find(name);
-  const bool has_configuration = source_.repository != nullptr &&
-                                 source_.repository->get_catalog().has_configuration() &&
-                                 !source_.description.source_cluster_id().empty();
+  const bool is_in_configuration = source_.repository != nullptr &&
+                                   list_saved_keyspaces(*source_.repository).contains(name) &&
+                                   !source_.description.source_cluster_id().empty();
   return make_error(
       ErrorCode::kFailedPrecondition,
       "the cluster has no keyspace {0}; create it with `twinstore keyspace add {0} --volumes {1}`{2}", name,
       count == source_.volume_counts.end() || count->second == 0 ? "N" : std::to_string(count->second),
-      has_configuration ? ", or add --with-configuration" : "");
+      is_in_configuration ? ", or add --with-configuration" : "");
 }
 
 RestoreTaskContext RangeMerger::make_context(uint64_t& reported_count) {
@@ -70,12 +72,15 @@ Result<RestoreCounts> RangeMerger::merge_range(const v1::Restore& restore,
   }
   if (source_.repository == nullptr) return merge_undivided(task, observe_difference);
 
-  // A missing keyspace may fail the pass, so those come first.
   std::vector<std::string> keyspaces;
   for (const auto& [name, count] : source_.volume_counts) {
     if (!volume_counts_.contains(name)) keyspaces.push_back(name);
   }
   for (const auto& [name, count] : volume_counts_) keyspaces.push_back(name);
+  // A missing keyspace may fail the pass, so those come first. The others are in key order: "a-b/" < "a/".
+  std::ranges::sort(keyspaces, {}, [&](const std::string& name) {
+    return std::pair(volume_counts_.contains(name), name + '/');
+  });
   const v1::Restore whole = task.restore();
   RestoreCounts counts;
   for (const std::string& keyspace : keyspaces) {

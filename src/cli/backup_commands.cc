@@ -176,7 +176,7 @@ Result<int> restore_source(BlockingClient& client, const RestoreSource& source,
                            const BackupArguments& arguments, const ClientArguments& client_arguments) {
   const CallOptions options = client_arguments.get_call_options();
   const BackupObserver observer = make_backup_observer();
-  RestoreOptions restore_options{.allows_missing_keyspaces = arguments.restores_configuration};
+  RestoreOptions restore_options;
   std::optional<ConfigurationRestorer> configuration;
   if (arguments.restores_configuration) {
     if (source.repository == nullptr || !source.repository->get_catalog().has_configuration()) {
@@ -184,13 +184,15 @@ Result<int> restore_source(BlockingClient& client, const RestoreSource& source,
                         "--with-configuration needs a backup that release 0.3.0 or a later one has written");
     }
     configuration.emplace(client, options, *source.repository, observer.report_notice);
+    restore_options.added_keyspaces = list_saved_keyspaces(*source.repository);
     restore_options.prepare_service =
         std::bind_front(&ConfigurationRestorer::restore_tokens, &*configuration);
   }
   const std::unique_ptr<TaskDispatcher> nodes =
       source.parts.empty() ? nullptr : find_task_nodes(client_arguments, *source.repository, client);
   restore_options.nodes = nodes.get();
-  Result<RestoreCounts> counts = compare_backup(client, options, source, observer, restore_options);
+  Result<RestoreCounts> counts =
+      compare_backup(client, options, source, arguments.existing, observer, restore_options);
   if (counts && !arguments.has_no_pending_resends)
     counts = check_resend_safety(client, options, source, *counts).map([&] { return *counts; });
   if (!counts) return tl::unexpected(counts.error());
