@@ -71,6 +71,7 @@ class PartitionWriter {
     return repository_.read_chunk(base_, partition_index_, *count - 1).map([&](wire::BaseChunk last) {
       if (!last.records().empty()) last_key_ = last.records().rbegin()->key();
       last.clear_records();
+      last.clear_previous_key();
       summary_ = last;
       request_.set_page_token(last.next_page_token());
     });
@@ -122,7 +123,10 @@ class PartitionWriter {
     const Result<v1::Record*> shared = shared_values_ ? shared_values_->seek_record(record.key()) : nullptr;
     // Its failure must not count as damage to this partition's own chunks, which abandons the base.
     if (!shared && !is_object_damage(shared.error())) return tl::unexpected(shared.error());
-    if (!shared) shared_values_.reset();
+    if (!shared) {
+      shared_values_.reset();
+      summary_.set_has_shared_damage(true);
+    }
     if (!shared || *shared == nullptr || (*shared)->key() != record.key() ||
         !is_same_value((*shared)->value(), record.value())) {
       summary_.set_total_large_byte_count(summary_.total_large_byte_count() + size);
@@ -135,6 +139,7 @@ class PartitionWriter {
 
   Result<wire::BaseChunk> scan_chunk() {
     wire::BaseChunk chunk;
+    chunk.set_previous_key(last_key_);
     size_t byte_count = 0;
     const uint64_t max_omitted_bytes = summary_.total_omitted_byte_count() + kMaxOmittedChunkBytes;
     while (!summary_.is_last() && byte_count < kTargetObjectBytes &&
@@ -232,6 +237,8 @@ Result<RepositoryBase> plan_base(const std::string& prefix,
 Result<Timestamp> read_max_snapshot_version(const Repository& repository, const RepositoryBase& base) {
   Timestamp version = base.version();
   for (int partition = 0; base.version() == 0 && partition < base.partitions_size(); ++partition) {
+    // Damage to a shared partition does not abandon the base, so it must not hide the version.
+    if (base.partitions(partition).has_origin()) continue;
     const Result<uint64_t> count = repository.count_chunks(base, partition);
     if (!count) return tl::unexpected(count.error());
     if (*count == 0) continue;
@@ -256,9 +263,14 @@ Result<std::pair<RepositoryBase::Partition, Timestamp>> write_partition(const Re
   Result<wire::BaseChunk> summary;
   // Another follower, or a node that has stopped answering, writes chunks for a while. Each chunk continues
   // the stored one before it.
-  do {
+  for (uint64_t refused_count = 0;; refused_count = writer->get_chunk_count()) {
     summary = writer.emplace(repository, base, index, client, source, stop).write_chunks();
-  } while (!summary && summary.error().code == ErrorCode::kAlreadyExists);
+    if (summary || summary.error().code != ErrorCode::kAlreadyExists) break;
+    if (writer->get_chunk_count() > refused_count) continue;
+    return make_error(
+        ErrorCode::kUnavailable, "the store refuses {}/{}{:08} because it exists, but does not return it",
+        repository.get_location(), get_chunk_prefix(base, index), writer->get_chunk_count() - 1);
+  }
   return summary.map([&](const wire::BaseChunk& last) {
     RepositoryBase::Partition partition = base.partitions(index);
     partition.set_chunk_count(writer->get_chunk_count());
@@ -266,6 +278,7 @@ Result<std::pair<RepositoryBase::Partition, Timestamp>> write_partition(const Re
     partition.set_byte_count(last.total_byte_count());
     partition.set_large_byte_count(last.total_large_byte_count());
     partition.set_omitted_byte_count(last.total_omitted_byte_count());
+    partition.set_has_shared_damage(last.has_shared_damage());
     return std::pair(std::move(partition), Timestamp{last.max_snapshot_version()});
   });
 }

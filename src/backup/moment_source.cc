@@ -1,5 +1,6 @@
 #include "backup/moment_source.h"
 
+#include "backup/partition_reader.h"
 #include "backup/record_history.h"
 #include "backup/restore_part.h"
 #include "client/busy_retry.h"
@@ -122,11 +123,12 @@ class RepositoryVerifier {
  private:
   Result<> verify_base(const RepositoryBase& base) {
     for (int partition = 0; partition < base.partitions_size(); ++partition) {
-      for (uint64_t index = 0; index < base.partitions(partition).chunk_count(); ++index, ++chunk_count_) {
-        if (const auto chunk = repository_.read_chunk(base, partition, index); !chunk)
-          return tl::unexpected(chunk.error());
-      }
+      PartitionReader reader(repository_, base, partition);
+      Result<bool> has_record = reader.advance_to("");
+      while (has_record.value_or(false)) has_record = reader.advance_to(reader.get_key() + '\0');
+      if (!has_record) return tl::unexpected(has_record.error());
     }
+    chunk_count_ += count_base_chunks(base);
     verified_bases_.insert(base.first_segment());
     return {};
   }

@@ -26,6 +26,10 @@ Result<bool> PartitionReader::advance_to(const std::string& key) {
     if (!next_chunk_.valid()) return false;
     Result<wire::BaseChunk> chunk = next_chunk_.get();
     if (!chunk) return tl::unexpected(chunk.error());
+    if (!chunk->previous_key().empty() && chunk->previous_key() >= key) {
+      return make_error(ErrorCode::kDataLoss, "{}/{}{:08} does not continue the chunk before it",
+                        repository_.get_location(), get_chunk_prefix(base_, partition_), next_chunk_index_);
+    }
     chunk_ = std::move(*chunk);
     record_index_ = 0;
     is_record_read_ = false;

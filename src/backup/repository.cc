@@ -384,7 +384,15 @@ Result<> Repository::read_segments(
 
 Result<wire::BaseChunk> Repository::read_chunk(const RepositoryBase& base, int partition,
                                                uint64_t index) const {
-  return read_message<wire::BaseChunk>(get_chunk_name(base, partition, index));
+  const std::string name = get_chunk_name(base, partition, index);
+  Result<wire::BaseChunk> chunk = read_message<wire::BaseChunk>(name);
+  if (!chunk || base.version() == 0) return chunk;
+  const RepositoryBase::Partition& entry = base.partitions(partition);
+  if ((chunk->is_last() || index + 1 != entry.chunk_count()) &&
+      chunk->max_snapshot_version() <= (entry.has_origin() ? entry.origin().version() : base.version()))
+    return chunk;
+  return make_error(ErrorCode::kDataLoss, "{}/{} is not the chunk that the catalog describes", location_,
+                    name);
 }
 
 Result<> Repository::create_chunk(const RepositoryBase& base, int partition, uint64_t index,

@@ -85,6 +85,7 @@ class Repository {
   Result<> read_segments(uint64_t first, uint64_t end,
                          const std::function<Result<>(wire::ChangeSegment&)>& handle_segment) const;
 
+  // Fails with kDataLoss if the chunk does not match the complete `base`, as one of another writer may.
   [[nodiscard]] Result<wire::BaseChunk> read_chunk(const RepositoryBase& base, int partition,
                                                    uint64_t index) const;
   [[nodiscard]] Result<> create_chunk(const RepositoryBase& base, int partition, uint64_t index,

@@ -227,6 +227,11 @@ Result<> RepositoryWriter::complete_base(const RepositoryBase& written, Timestam
   // Each chunk was read back after its write.
   base.mutable_chunk_pass()->set_cursor(count_base_chunks(base));
   base.mutable_chunk_pass()->set_finish_micros(now);
+  if (std::ranges::any_of(base.partitions(), &RepositoryBase::Partition::has_shared_damage)) {
+    base.set_has_damaged_chunk(true);
+    report_notice_(fmt::format("base {} of {} shares a damaged chunk. That base replaces no earlier one.",
+                               base.first_segment(), repository_.get_location()));
+  }
   next_listing_micros_ = 0;
   return store_catalog(catalog);
 }

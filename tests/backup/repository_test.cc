@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "backup/base_writer.h"
 #include "backup/moment_source.h"
 #include "backup/repository_writer.h"
 #include "backup/retention.h"
@@ -36,8 +37,8 @@ class RepositoryTest : public testing::Test {
   }
 
   // The version of the base, like that of a segment, equals the segment's index.
-  static Result<> add_base(Repository& repository, uint64_t first_segment,
-                           const wire::BaseChunk& chunk = {}) {
+  static Result<> add_base(Repository& repository, uint64_t first_segment, wire::BaseChunk chunk = {}) {
+    chunk.set_is_last(true);
     wire::RepositoryCatalog catalog = repository.get_catalog();
     RepositoryBase& base = *catalog.add_bases();
     base.set_first_segment(first_segment);
@@ -60,6 +61,7 @@ class RepositoryTest : public testing::Test {
 
   static wire::BaseChunk make_chunk(std::initializer_list<const char*> keys) {
     wire::BaseChunk chunk;
+    chunk.set_is_last(true);
     for (const char* key : keys) {
       v1::Record& record = *chunk.add_records();
       record.set_key(key);
@@ -489,6 +491,48 @@ TEST_F(RepositoryTest, RestoreContinuesFromAnEarlierBaseAfterADamagedChunk) {
   const auto keys = read_keys(repository);
   ASSERT_FALSE(keys);
   EXPECT_EQ(keys.error().code, ErrorCode::kDataLoss);
+}
+
+// A node whose location is a copy of the command's writes other chunks under the same names.
+TEST_F(RepositoryTest, ChunksOfAnotherWriterAreRefused) {
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1, make_chunk({"north/a"})));
+  add_segments(repository, 0, 3);
+  wire::RepositoryCatalog catalog = repository.get_catalog();
+  catalog.mutable_bases(0)->mutable_partitions(0)->set_chunk_count(2);
+  ASSERT_TRUE(repository.write_catalog(catalog));
+  const auto replace_last_chunk = [&](const wire::BaseChunk& chunk) {
+    ASSERT_TRUE(repository.remove_chunk(catalog.bases(0), 0, 1) &&
+                repository.create_chunk(catalog.bases(0), 0, 1, chunk));
+  };
+  wire::BaseChunk expected = make_chunk({"north/c"});
+  expected.set_previous_key("north/a");
+  replace_last_chunk(expected);
+  EXPECT_EQ(read_keys(repository), (std::vector<std::string>{"north/a", "north/c"}));
+  EXPECT_TRUE(verify_repository(repository));
+
+  std::vector<wire::BaseChunk> foreign_chunks(3, expected);
+  foreign_chunks[0].set_previous_key("north/b");
+  foreign_chunks[1].set_is_last(false);
+  foreign_chunks[2].set_max_snapshot_version(2);
+  for (const wire::BaseChunk& chunk : foreign_chunks) {
+    replace_last_chunk(chunk);
+    EXPECT_FALSE(read_keys(repository)) << chunk.ShortDebugString();
+    EXPECT_FALSE(verify_repository(repository)) << chunk.ShortDebugString();
+  }
+}
+
+TEST_F(RepositoryTest, LostSharedChunkDoesNotHideTheVersionOfAnUnfinishedBase) {
+  const Repository repository = create_repository();
+  RepositoryBase base;
+  base.set_first_segment(4);
+  base.add_partitions()->set_shared_partition(1);
+  base.add_partitions()->mutable_origin()->set_first_segment(1);
+  base.mutable_partitions(1)->set_chunk_count(1);
+  wire::BaseChunk chunk;
+  chunk.set_max_snapshot_version(7);
+  ASSERT_TRUE(repository.create_chunk(base, 0, 0, chunk));
+  EXPECT_EQ(read_max_snapshot_version(repository, base), 7);
 }
 
 TEST_F(RepositoryTest, BaseOfAnEarlierReleaseNeedsConsent) {
