@@ -23,6 +23,8 @@ class MockS3Store(http.server.ThreadingHTTPServer):
         self.next_listing: str | None = None
         # Its first PUT gets no reply, and its GET then gets status 503.
         self.unanswered_key = ""
+        # It does not exist, but each PUT of it gets status 412.
+        self.refused_key = ""
 
     def list_objects(self, url: str) -> bytes:
         self.listing_urls.append(url)
@@ -73,7 +75,7 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers["Content-Length"]))
         headers = {name: value for name, value in self.headers.items() if name != store.defect}
         with store.lock:
-            etag, exists = self.compute_etag(), key in store.objects
+            etag, exists = self.compute_etag(), key in store.objects or key == store.refused_key
             if ("If-None-Match" in headers and exists) or headers.get("If-Match", etag) != etag:
                 self.send_reply(412)
                 return

@@ -51,6 +51,22 @@ class NodeTaskTestCase(BackupTestCase):
         command = f"twinstore backup {line} --key-file key 2>&1"
         return self.run_program("sh", "-c", command)
 
+    def start_restore(self, arguments: str) -> subprocess.Popen[str]:
+        command = f"twinstore backup restore {arguments} --key-file key".split()
+        process = subprocess.Popen(
+            command, cwd=self.directory, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        )
+        self.addCleanup(process.communicate)
+        self.addCleanup(process.kill)
+        return process
+
+    def call_node(self, method: str, request: dict[str, object], token: str = "") -> dict[str, object]:
+        """An empty `token` stands for the admin token."""
+        config = json.loads(self.config_path.read_text())
+        command = ["curl", "-s", "--noproxy", "*", "--cacert", self.lab_directory / config["ca_file"]]
+        command += ["-H", f"authorization: Bearer {token or config['token']}", "--json", json.dumps(request)]
+        return json.loads(self.run_program(*command, f"{config['sites']['north'][0]}/twinstore.{method}"))
+
     def read_node_logs(self, lab_directory: Path | None = None) -> dict[str, str]:
         paths = (lab_directory or self.lab_directory).glob("*/log")
         return {str(path): path.read_text(errors="replace") for path in paths}
@@ -65,6 +81,10 @@ class NodeTaskTestCase(BackupTestCase):
 def scan_cluster(config_path: Path, prefix: str) -> dict[str, object]:
     with Client(ClientConfig.read_file(config_path), timeout=30) as client:
         return {record.key: record.value for record in client.scan(prefix)}
+
+
+def find_largest_chunk(location: Path) -> Path:
+    return max(location.glob("base-*/*[0-9]"), key=lambda path: path.stat().st_size)
 
 
 class NodeTaskTest(NodeTaskTestCase):
@@ -186,6 +206,27 @@ class NodeTaskTest(NodeTaskTestCase):
         self.start_follower(f"{location} state/image/ --name shared --retention-days 0")
         wait_until(lambda: first_base not in list_bases(), "the shared chunks are deleted")
 
+    def test_follower_reports_a_damaged_chunk_that_it_would_share(self) -> None:
+        location = self.root / "damaged"
+        self.client.commit([Put(f"state/photo/{n}", os.urandom(50_000)) for n in range(20)])
+        follower = self.start_follower(f"{location} state/photo/ --name damaged")
+        self.wait_for_backup(str(location))
+        self.stop_follower(follower)
+        os.truncate(find_largest_chunk(location), 100)
+        self.addCleanup(self.run_command, "backup forget damaged")
+        log = self.directory / "damaged.log"
+        command = f"twinstore backup follow {location} state/photo/ --name damaged --base-interval-days 0"
+        command += f" --key-file key --config {self.config_path}"
+        with log.open("w") as output:
+            self.addCleanup(self.stop_follower, subprocess.Popen(command.split(), cwd=self.directory, stderr=output))
+        wait_until(lambda: "finished a base" in log.read_text(), "the second base is complete")
+        self.assertIn("shares a damaged chunk", log.read_text())
+
+    def test_backup_fails_if_the_store_refuses_a_chunk_that_it_lacks(self) -> None:
+        self.store.refused_key = "nodes/refused/base-0000000001/0000-00000000"
+        command = "timeout 60 twinstore backup create s3://backups/nodes/refused south/refused/ --key-file key"
+        self.assertIn("does not return it", self.run_program(*command.split(), exit_code=1))
+
     def test_command_does_the_work_where_the_nodes_may_not(self) -> None:
         self.import_rows("south/local/", 100)
         (self.directory / "elsewhere").mkdir()
@@ -197,15 +238,7 @@ class NodeTaskTest(NodeTaskTestCase):
             self.assertEqual(self.count_finished_tasks("(?:backup|restore)", location), [])
 
     def test_node_refuses_other_roles_and_invalid_tasks(self) -> None:
-        config = json.loads(self.config_path.read_text())
-        url = config["sites"]["north"][0]
-
-        def call_node(method: str, token: str, request: dict[str, object]) -> str:
-            command = ["curl", "-s", "--noproxy", "*", "--cacert", self.lab_directory / config["ca_file"]]
-            command += ["-H", f"authorization: Bearer {token}", "--json", json.dumps(request)]
-            return json.loads(self.run_program(*command, f"{url}/twinstore.wire.BackupService/{method}")).get("code")
-
-        tokens = {"admin": config["token"]}
+        tokens = {"admin": ""}
         for role in ("writer", "backup"):
             tokens[role] = self.run_command(f"token create {role}-probe --role {role}").strip()
         poll = {"location": f"{self.root}/a", "taskId": "id"}
@@ -221,12 +254,13 @@ class NodeTaskTest(NodeTaskTestCase):
             ("PollBaseTask", "admin", {"location": f"{self.root}-other"}, "failed_precondition"),
         ]
         for method, role, request, code in cases:
-            self.assertEqual(call_node(method, tokens[role], request), code, (method, role, request))
+            reply = self.call_node(f"wire.BackupService/{method}", request, tokens[role])
+            self.assertEqual(reply.get("code"), code, (method, role, request))
 
 
 @contextmanager
-def block_second_read(path: Path) -> Iterator[Callable[[], int]]:
-    """Yields a function that returns once the second reader of `path` waits. Only that reader gets no contents."""
+def block_read(path: Path, earlier_read_count: int = 1) -> Iterator[Callable[[], int]]:
+    """Yields a function that returns once the next reader of `path` waits. Only that reader gets no contents."""
     contents = path.read_bytes()
 
     def create_fifo() -> None:
@@ -236,30 +270,22 @@ def block_second_read(path: Path) -> Iterator[Callable[[], int]]:
     create_fifo()
     with ThreadPoolExecutor() as executor:
 
-        def wait_for_second_read() -> int:
-            with path.open("wb") as fifo:
-                create_fifo()
-                fifo.write(contents)
+        def wait_for_read() -> int:
+            for _ in range(earlier_read_count):
+                with path.open("wb") as fifo:
+                    create_fifo()
+                    fifo.write(contents)
             descriptor = os.open(path, os.O_WRONLY)
             path.unlink()
             path.write_bytes(contents)
             return descriptor
 
-        descriptor = executor.submit(wait_for_second_read)
+        descriptor = executor.submit(wait_for_read)
         yield lambda: descriptor.result(timeout=120)
         os.close(descriptor.result())
 
 
 class InterruptedRestoreTest(NodeTaskTestCase):
-    def start_restore(self, arguments: str) -> subprocess.Popen[str]:
-        command = f"twinstore backup restore {arguments} --key-file key".split()
-        process = subprocess.Popen(
-            command, cwd=self.directory, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
-        )
-        self.addCleanup(process.communicate)
-        self.addCleanup(process.kill)
-        return process
-
     def test_keyspaces_and_tokens_return_one_by_one_and_survive_crashes(self) -> None:
         location = self.root / "cluster"
         self.run_command("keyspace add licences --volumes 2 --site south")
@@ -289,7 +315,7 @@ class InterruptedRestoreTest(NodeTaskTestCase):
 
         # The partitions are in the order of the keyspaces' names.
         chunk = next(location.glob("base-*/0003-00000000"))
-        with block_second_read(chunk) as wait_for_reader:
+        with block_read(chunk) as wait_for_reader:
             restore = self.start_restore(arguments)
             wait_for_reader()
             self.assertEqual(connect(office).commit(fee, transaction_id="receipt").version, receipt.version)
@@ -300,7 +326,7 @@ class InterruptedRestoreTest(NodeTaskTestCase):
             restore.kill()
             restore.wait()
 
-        with block_second_read(chunk) as wait_for_reader:
+        with block_read(chunk) as wait_for_reader:
             restore = self.start_restore(f"{arguments} --existing replace")
             wait_for_reader()
             pids = self.run_program("sh", "-c", f"find /proc/[0-9]*/fd -lname '{chunk}*' 2>/dev/null; true")
@@ -319,6 +345,67 @@ class InterruptedRestoreTest(NodeTaskTestCase):
         wait_until(lambda: connect(central).get(["images/00001"])[0].version, "the token works")
         self.assertRegex(self.run_command(f"settings show --config {other}"), r"outcome_retention_h +200")
         self.assertIn("licences with 2 volumes at site south", self.run_command(f"events --config {other}"))
+
+
+class RestorePlanTest(NodeTaskTestCase):
+    """Each case backs up the whole cluster, and leaves no restore unfinished."""
+
+    def test_rerun_skips_only_the_keyspaces_that_have_its_result(self) -> None:
+        # The nodes may not use it, so no task of a killed run reads a chunk.
+        location = self.directory / "reruns"
+        self.import_rows("state/")
+        follower = self.start_follower(f"{location} --name reruns")
+        self.wait_for_backup(str(location))
+        first, second = (self.client.commit([Put("north/moment", name)]).version for name in ("first", "second"))
+        self.wait_for_backup(str(location), second)
+        self.stop_follower(follower)
+
+        def interrupt_last_keyspace(arguments: str) -> None:
+            # `keep` compares twice.
+            with block_read(find_largest_chunk(location), 2 if "keep" in arguments else 1) as wait_for_reader:
+                restore = self.start_restore(f"{location} {arguments} --config {self.config_path}")
+                wait_for_reader()
+                restore.kill()
+                restore.wait()
+
+        replace_first = f"--at {first} --existing replace"
+        for earlier_runs in ([replace_first, f"--at {second} --existing replace"], [f"--at {first} --existing keep"]):
+            with self.subTest(earlier_runs):
+                self.client.commit([Put("north/moment", "third")])
+                for arguments in earlier_runs:
+                    interrupt_last_keyspace(arguments)
+                self.run_backup(f"restore {location} {replace_first}")
+                self.assertEqual(self.scan_values("north/moment"), {"north/moment": "first"})
+
+    def test_keyspace_that_the_saved_configuration_lacks_is_not_omitted(self) -> None:
+        location = self.root / "outdated"
+        follower = self.start_follower(f"{location} --name outdated")
+        self.wait_for_backup(str(location))
+        self.run_command("keyspace add late --volumes 2")
+        self.wait_for_backup(str(location), self.client.commit([Put("late/record", 1)]).version)
+        self.stop_follower(follower)
+        (location / "spare-catalog").rename(location / "catalog")
+        other = self.start_other_cluster()
+        restore = f"restore {location} --with-configuration --config {other}"
+        self.assertRegex(self.run_backup(restore, 1), "keyspace add late --volumes N`\nNothing was restored")
+        self.run_command(f"keyspace add late --volumes 2 --config {other}")
+        self.run_backup(restore)
+        self.assertEqual(scan_cluster(other, "late/"), {"late/record": 1})
+
+    def test_undivided_restore_reverts_outcomes_of_keyspaces_whose_names_sort_unlike_their_keys(self) -> None:
+        for name in ("fees", "fees-old"):
+            self.run_command(f"keyspace add {name} --volumes 1")
+        self.client.commit([Put("fees/1", 1), Put("fees/2", 1), Put("fees-old/1", 1)])
+        self.run_backup("create ordered")
+        self.client.commit([Delete("fees/1"), Delete("fees/2")])
+        deletion = self.client.commit([Delete("fees-old/1")], transaction_id="deletion")
+        # Only one restore of all keys ends this one.
+        reply = self.call_node("v1.AdminService/BeginRestore", {"restore": {"id": "whole", "updatesOutcomes": True}})
+        self.assertNotIn("code", reply)
+        self.run_backup("restore ordered --existing keep")
+        self.assertEqual(self.scan_values("fees-old/"), {"fees-old/1": 1})
+        resend = self.client.commit([Delete("fees-old/1")], transaction_id="deletion")
+        self.assertGreater(resend.version, deletion.version)
 
 
 if __name__ == "__main__":
