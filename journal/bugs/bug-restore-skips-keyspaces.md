@@ -9,9 +9,9 @@ Model-written. Found by a review of the code, and the first also by seeds 100006
 | After an undivided `keep`, a resend was confirmed although its write was reverted. | The differences must come in key order, and came by name: `a` < `a-b`, but `a-b/` < `a/`. | Keyspaces are sorted by their prefix. |
 
 **Rejected.** Ignoring a later restore of only part of a finished keyspace would spare the writes since, but also keep half of an interrupted restore of the wrong moment.
-The price is that `replace` then overwrites the whole keyspace again, as it also does once the map has summarized the finished part.
+The price is that `replace` then overwrites the whole keyspace again. For that reason the map does not summarize the finished parts of an interrupted job.
 
-**Tests.** `RestorePlanTest`. The wait for a lagging node's list has none. The simulator's model allows a skipped keyspace any state since the job's first run, so only that test finds A, B, A.
+**Tests.** `RestorePlanTest` and `RestoreLogTest`. The wait for a lagging node's list has none. The simulator's model allows a skipped keyspace any state since the job's first run, so only that test finds A, B, A.
 
 ## Bases with several writers
 

@@ -37,6 +37,20 @@ bool overlaps_unfinished_restore(const RestoreEntries& entries, RestoreEntries::
   return false;
 }
 
+// Whether `entry` tells a rerun of an interrupted job to leave a keyspace to its clients.
+bool is_needed_by_rerun(const RestoreEntries& entries, RestoreEntries::const_iterator entry) {
+  const v1::Restore& restore = entry->restore;
+  if (restore.job_id().empty()) return false;
+  bool is_interrupted = false;
+  for (auto other = entries.begin(); other != entries.end(); ++other) {
+    if (other->restore.job_id() != restore.job_id()) continue;
+    if (other > entry && other->restore.prefix() == restore.prefix()) return false;
+    is_interrupted = is_interrupted ||
+                     (other->restore.end_version() == 0 && find_end_version(entries, other) == UINT64_MAX);
+  }
+  return is_interrupted;
+}
+
 void extend_summary(RestoreEntries& entries, const RestoreEntry& entry, Timestamp end_version) {
   auto summary =
       std::ranges::find_if(entries, [](const RestoreEntry& other) { return other.restore.is_summary(); });
@@ -61,7 +75,7 @@ void summarize_entries(RestoreEntries& entries, size_t max_bytes, Timestamp vers
     auto entry = entries.cbegin();
     while (entry != entries.cend() &&
            (entry->restore.is_summary() || find_end_version(entries, entry) >= version ||
-            overlaps_unfinished_restore(entries, entry)))
+            overlaps_unfinished_restore(entries, entry) || is_needed_by_rerun(entries, entry)))
       ++entry;
     if (entry == entries.cend()) return;
     const Timestamp end_version = find_end_version(entries, entry);
