@@ -8,6 +8,7 @@ from dataclasses import replace
 from unittest import mock
 
 from twinstore import Add, Client, ClientConfig, Put, TwinstoreError
+from twinstore.errors import combine_errors
 from twinstore.transport import Reply
 
 CONFIG = ClientConfig({"north": ["https://north"], "south": ["https://south"]}, "ca.pem", "token", home_site="north")
@@ -26,6 +27,11 @@ class RetryTest(unittest.TestCase):
         self.assertEqual(error.transaction_id, self.call_method.call_args.args[1]["transactionId"])
         copy = pickle.loads(pickle.dumps(error))
         self.assertEqual((str(copy), vars(copy)), (str(error), vars(error)))
+
+    def test_busy_read_whose_retry_times_out_keeps_its_retry_delay(self) -> None:
+        errors = [TwinstoreError("resource_exhausted", "busy", 0.01), TwinstoreError("deadline_exceeded", "")]
+        error = combine_errors(errors, is_read_only=True)
+        self.assertEqual((error.code, error.retry_after_seconds), ("resource_exhausted", 0.01))
 
     def test_rerun_with_the_id_of_the_error_repeats_the_request(self) -> None:
         for transaction_id in (None, "receipt"):
