@@ -165,6 +165,8 @@ Result<Proposal> complete_proposal(Proposal proposal, TransactionContext& contex
   v1::CommitRequest& request = proposal.request;
   context.copy_conditions(request);
   context.move_mutations(request);
+  // The commit of an earlier call has validated only that call's reads (R5).
+  request.set_requires_same_conditions(true);
   // Every earlier attempt has failed for good, so this one may have another name.
   if (request.outcome_key().empty() && !request.mutations().empty())
     request.set_outcome_key(request.mutations(0).key());

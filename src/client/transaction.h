@@ -8,8 +8,8 @@
 
 namespace twinstore {
 
-// Names a transaction, which commits at most once. A rerun with the same mutations returns that commit, and
-// one with others, or with an error, fails with kAlreadyExists.
+// Names a transaction, which commits at most once. A rerun with the same reads and writes returns that
+// commit, and one with others, or with an error, fails with kAlreadyExists.
 struct TransactionName {
   // Empty: a random id. The message of an unknown outcome then ends with the outcome key and the id.
   std::string id = {};

@@ -55,7 +55,8 @@ Verdict choose_verdict(Verdict first, Verdict second) {
 Verdict make_changed_verdict(std::string_view cell_id, const wire::StoredOutcome& commit) {
   return {NameState::kCommitted,
           make_error(ErrorCode::kAlreadyExists,
-                     "transactionId {} committed other mutations at version {}; this request applied nothing",
+                     "transactionId {} committed other mutations or required conditions at version {}; this "
+                     "request applied nothing",
                      quote_text(get_transaction_id(cell_id)), commit.response().version())};
 }
 

@@ -156,6 +156,7 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
     });
   }
   outcome.set_request_hash(hash);
+  if (request.requires_same_conditions()) outcome.set_mutations_hash(hash);
 
   const std::string& id = request.transaction_id();
   if (!options.names.empty()) {

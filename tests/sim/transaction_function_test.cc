@@ -225,6 +225,21 @@ TEST_F(TransactionFunctionTest, NamedTransactionCommitsOnce) {
   EXPECT_THAT(describe_transaction(charge, {"receipt", kHold}), HasSubstr("committed other mutations"));
 }
 
+TEST_F(TransactionFunctionTest, R5_RerunWithTheSameWritesSucceedsOnlyWithTheSameReads) {
+  const auto take_ticket = [](BlockingTransaction& transaction) {
+    transaction.add("south/ticket", 1);
+    return transaction.get("south/ticket").map([](const v1::Record&) {});
+  };
+  const auto charge_fee = [](BlockingTransaction& transaction) {
+    transaction.add("south/ledger", 1);
+    return transaction.scan("south/{c1}/").map([](const std::vector<v1::Record>&) {});
+  };
+  EXPECT_EQ(describe_transaction(take_ticket, {"ticket", kHold}), "committed");
+  EXPECT_THAT(describe_transaction(take_ticket, {"ticket", kHold}), HasSubstr("required conditions"));
+  for (int count = 0; count < 2; ++count)
+    EXPECT_EQ(describe_transaction(charge_fee, {"fee", kHold}), "committed");
+}
+
 TEST_F(TransactionFunctionTest, RandomCallsSeeTheirOwnWritesAsInAMap) {
   using Model = std::map<std::string, int64_t>;
   Random random(7);

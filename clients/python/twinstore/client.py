@@ -228,8 +228,8 @@ class Client:
         that are invalid, or that the token may not write, count as one. The client's timeout covers all runs.
 
         If an earlier call with `transaction_id` and `outcome_key` committed, one with the same mutations returns that
-        commit, and one with others or an exception raises "already_exists". In the first form an id needs an
-        `outcome_key`; in the second, that is by default the first of `keys`.
+        commit, and one with others or an exception raises "already_exists". The first form also needs the same reads
+        for that, and an id needs an `outcome_key`; in the second, that is by default the first of `keys`.
         """
         run = TransactionRun(self._call_record_method, self._timeout, transaction_id or "", outcome_key or "")
         if callable(keys) and not build_mutations:

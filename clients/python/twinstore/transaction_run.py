@@ -65,8 +65,11 @@ class TransactionRun:
         self._name = TransactionName(transaction_id or uuid.uuid4().hex, outcome_key)
         # A node looks for the commits of an older release's helpers only from attempt 1 on.
         self._attempt = 1
+        self._commit_options: JsonObject = {}
 
     def run_function(self, function: Callable[[Transaction], object]) -> CommitResult:
+        # The commit of an earlier call has validated only that call's reads.
+        self._commit_options["requiresSameConditions"] = True
         is_key_default = not self._name.outcome_key
         # A default would depend on the records, and so could differ in a rerun, which would commit again.
         if is_key_default and not self._is_id_generated:
@@ -151,7 +154,7 @@ class TransactionRun:
             return CommitResult(True, 0, "DURABILITY_UNSPECIFIED", [], {})
         if not mutations:
             return decode_commit_result(self._read("Commit", {"conditions": conditions}))
-        request = encode_commit_request(self._name, self._attempt, conditions, mutations)
+        request = encode_commit_request(self._name, self._attempt, conditions, mutations) | self._commit_options
         result = decode_commit_result(self._call("Commit", request))
         if result.is_aborted:
             raise TwinstoreError(

@@ -167,11 +167,14 @@ export class Client {
    * is what it returned. It must have no side effects. Its exception is thrown only if its records are consistent;
    * mutations that are invalid, or that the token may not write, count as one. The client's timeout covers all runs.
    *
-   * A `transactionId` needs an `outcomeKey`. If an earlier call with both committed, one with the same mutations returns
-   * that commit, and one with others or an exception throws Code.AlreadyExists.
+   * A `transactionId` needs an `outcomeKey`. If an earlier call with both committed, one with the same reads and writes
+   * returns that commit, and one with others or an exception throws Code.AlreadyExists.
    */
   runTransaction<Value>(run: TransactionFunction<Value>, name?: Partial<TransactionName>): Promise<CommitResponse & { value: Value }>;
-  /** The same for a function that gets the records of `keys`, and returns mutations. `outcomeKey` is by default the first key. */
+  /**
+   * The same for a function that gets the records of `keys`, and returns mutations. `outcomeKey` is by default the first
+   * key, and a rerun needs only the same mutations.
+   */
   runTransaction(keys: string[], buildMutations: MutationBuilder, transactionId?: string, outcomeKey?: string): Promise<CommitResponse>;
   async runTransaction(first: unknown, second: unknown = {}, transactionId = "", outcomeKey = ""): Promise<CommitResponse> {
     if (typeof first === "function") {

@@ -39,6 +39,7 @@ export class TransactionRun {
   private readonly isIdGenerated: boolean;
   private readonly isKeyDefault: boolean;
   private usesKeyspaceNames = false;
+  private requiresSameConditions = false;
   /** A node looks for the commits of an older release's helpers only from attempt 1 on. */
   private attempt = 1;
 
@@ -57,6 +58,8 @@ export class TransactionRun {
     if (this.isKeyDefault && !this.isIdGenerated) {
       throw createRefusal("a transaction with a transactionId needs an outcomeKey", Code.InvalidArgument);
     }
+    // The commit of an earlier call has validated only that call's reads.
+    this.requiresSameConditions = true;
     let value: unknown;
     const response = await this.runAttempts(async (footprint, isFirstRun) => {
       let failure;
@@ -137,11 +140,11 @@ export class TransactionRun {
 
   /** Returns undefined after a failed condition. */
   private async commitAttempt(footprint: Footprint, mutations: Mutations): Promise<CommitResponse | undefined> {
-    const { name, usesKeyspaceNames, attempt } = this;
+    const { name, usesKeyspaceNames, requiresSameConditions, attempt } = this;
     const conditions = footprint.listConditions();
     if (conditions.length + mutations.length === 0) return create(CommitResponseSchema, { outcome: Outcome.COMMITTED });
     const response = await (mutations.length > 0
-      ? this.client.commit({ ...name, usesKeyspaceNames, attempt, conditions, mutations }, this.getRemainingMs())
+      ? this.client.commit({ ...name, usesKeyspaceNames, requiresSameConditions, attempt, conditions, mutations }, this.getRemainingMs())
       : this.client.commit({ conditions }, this.getRemainingMs()).catch(throwReadError));
     if (response.outcome === Outcome.ABORTED) {
       throw createRefusal(`transaction "${name.transactionId}" was aborted, and can never commit`, Code.Aborted);

@@ -110,7 +110,7 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * The same under a name. If an earlier call with that name committed, one with the same mutations returns that
+   * The same under a name. If an earlier call with that name committed, one with the same reads and writes returns that
    * commit, and one with others or an exception throws {@link Code#ALREADY_EXISTS}.
    */
   public <T, E extends Exception> CommitResult<T> runTransaction(

@@ -63,7 +63,7 @@ final class TransactionRun {
     T value = null;
     try {
       value = function.run(transaction);
-    } catch (Exception error) {
+    } catch (Exception | AssertionError error) {
       transaction.isFinished = true;
       if (transaction.error == null && !areReadsValid(transaction)) return null;
       if (transaction.error == null) throw error;
@@ -94,7 +94,11 @@ final class TransactionRun {
 
   private CommitResult<Void> commitAttempt(Transaction transaction, Collection<Mutation> mutations) {
     var request = CommitRequest.newBuilder().addAllConditions(transaction.listConditions()).addAllMutations(mutations);
-    if (!mutations.isEmpty()) request.setTransactionId(transactionId).setOutcomeKey(outcomeKey).setAttempt(attempt);
+    if (!mutations.isEmpty()) {
+      // The commit of an earlier call has validated only that call's reads.
+      request.setRequiresSameConditions(true);
+      request.setTransactionId(transactionId).setOutcomeKey(outcomeKey).setAttempt(attempt);
+    }
     if (request.getConditionsCount() + mutations.size() == 0) {
       return new CommitResult<>(CommitResponse.newBuilder().setOutcome(Outcome.OUTCOME_COMMITTED).build(), null, "");
     }

@@ -43,6 +43,7 @@ final class ClientTest {
       checkLargestValue(client);
       checkParallelStream(client);
       checkCheckedException(client);
+      checkAssertionOnInconsistentReads(client);
       checkLoneSurrogate(client);
       checkInterrupt(client);
       checkSearchAndEarlyClose(client);
@@ -107,6 +108,17 @@ final class ClientTest {
     }
     Transaction escaped = client.runTransaction(transaction -> transaction).value();
     expectError(Code.FAILED_PRECONDITION, () -> escaped.put("north/java/late", 1));
+  }
+
+  private static void checkAssertionOnInconsistentReads(Client client) {
+    client.runTransaction(transaction -> {
+      long firstVersion = transaction.get("north/java/pair/a").getVersion();
+      if (firstVersion == 0) {
+        for (String name : List.of("a", "b")) putRecord(client, "north/java/pair/" + name, new byte[0]);
+      }
+      assert (transaction.get("north/java/pair/b").getVersion() == 0) == (firstVersion == 0);
+      return null;
+    });
   }
 
   private static void checkLoneSurrogate(Client client) {
