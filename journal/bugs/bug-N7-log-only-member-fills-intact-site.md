@@ -31,3 +31,6 @@ Model-written. A model that tested the core found it: `storage/log_only_member_f
 - A second full copy in the same site is preferred to a log in the other one, because it survives the loss of the first. Its writes are acknowledged as `TWO_DISK_GROUPS`.
 
 **Expected failure.** `RebuildSpaceTest.LogWithoutRoomIsExpectedToFillItsDiskWithOutcomes`. It shows the first of these.
+
+**Considered, not built.** `SpaceGuard` could refuse a commit whose outcome goes to a volume with a full log. That fails 1/N of the keyspace's commits from 92%, although a disk of 8 TB then has room for another 240 GB of outcomes.
+It should start at about 94%, which needs another `VolumeSize` in the map.

@@ -1,6 +1,6 @@
 # S7: a returning site fills its disks, and the intact site refuses writes
 
-Model-written. Found by a model that tested the space and overload fixes. Shortened, and still open.
+Model-written. Found by a model that tested the space and overload fixes. Shortened. [Postponing returning copies](../decisions/postponed-copies.md) fixed it for volumes with full copies in two disk groups; this page has the earlier attempts.
 
 **How it showed.** Disks of 200 MiB were 77% full. North returned over a 24 Mb/s link under 0.9 MB/s of overwrites, and reached 95%. All puts were refused for about 16 s.
 
@@ -10,7 +10,7 @@ Model-written. Found by a model that tested the space and overload fixes. Shorte
 
 **Rejected.** Ignoring syncing members in `SpaceGuard` would run the disk out of space, and fail its in-sync copies. Stopping every former full copy on a full disk would delete copies that need only a few entries and have no room for a rebuild.
 
-**Tests.** `NearlyFullDiskReportsARedundantWaitingCopyWithoutDelay`. The known issue `storage/syncing_disk_stops_all_writes` shows the remainder.
+**Tests.** `NearlyFullDiskReportsARedundantWaitingCopyWithoutDelay`. `syncing_disk_stops_all_writes.py`, now a regression test, showed the remainder.
 
 **Cost.** Over 94%, a stale copy is given up although space might have returned within 15 s.
 

@@ -30,6 +30,8 @@ bool contains_disk(const CopyList& copies, DiskId disk) {
   return std::ranges::find(copies, disk, &Copy::disk) != copies.end();
 }
 
+bool is_returning(const Copy& copy) { return !copy.is_in_sync && copy.last_full_epoch != 0; }
+
 class MemberSelector {
  public:
   MemberSelector(PlanContext& context, const wire::VolumeInfo& volume, const CopyList& copies,
@@ -226,6 +228,51 @@ class MemberSelector {
     }
     if (is_log() && !members_.empty() && (count_site_members(0) == 0 || count_site_members(1) == 0))
       add_outage_copies(get_slot(members_.front().disk).site);
+    if (!is_log()) postpone_returning_copies();
+  }
+
+  // A syncing member keeps every new entry until its gap is closed, so a disk that is short of space catches
+  // up one copy at a time (Q2). The others stay stale and keep their data, and no other disk replaces them.
+  // A new copy needs no slot: it starts only with room, and is given up without.
+  void postpone_returning_copies() {
+    DiskList full_disks;
+    for (const Copy& copy : copies_) {
+      if (is_usable(copy) && is_in_service(copy.disk)) full_disks.push_back(copy.disk);
+    }
+    // Otherwise commits need the returning copy as their second failure domain.
+    if (context_.placement.count_groups(full_disks) < 2) return;
+    erase_members([&](const Copy& copy) {
+      return is_short_of_space(copy) &&
+             !context_.space.has_sync_slot(copy.disk, volume_.id(), copy.is_member && !copy.is_log_only);
+    });
+    for (const SiteId site : {0U, 1U}) {
+      if (std::ranges::none_of(full_disks, [&](DiskId disk) { return get_slot(disk).site == site; }))
+        keep_one_returning_copy(site);
+    }
+  }
+
+  // Only one member of a site crosses the link, and another would hold its disk's slot without fetching.
+  void keep_one_returning_copy(SiteId site) {
+    CopyList returning;
+    std::ranges::copy_if(members_, std::back_inserter(returning), [&](const Copy& copy) {
+      return is_returning(copy) && get_slot(copy.disk).site == site;
+    });
+    if (std::ranges::none_of(returning, [&](const Copy& copy) { return is_short_of_space(copy); })) return;
+    const DiskId kept_disk =
+        std::ranges::max_element(returning, {}, [&](const Copy& copy) {
+          return std::pair(copy.is_member, context_.space.get_staged_bytes(copy.disk, volume_.id()));
+        })->disk;
+    erase_members(
+        [&](const Copy& copy) { return copy.disk != kept_disk && contains_disk(returning, copy.disk); });
+  }
+
+  // Whether `copy` is returning, and a snapshot would not fit beside it with room for the entries meanwhile.
+  [[nodiscard]] bool is_short_of_space(const Copy& copy) const {
+    return is_returning(copy) && !has_room(copy.disk, copy.is_member ? kMaxCopyFraction : kFillingFraction);
+  }
+
+  void erase_members(const auto& predicate) {
+    members_.erase(std::ranges::remove_if(members_, predicate).begin(), members_.end());
   }
 
   // With only two copies of each commit log, two nodes that fail together often take one with them (L15).

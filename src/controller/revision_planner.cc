@@ -216,6 +216,24 @@ std::vector<VolumeId> list_deferred_failbacks(const ClusterMap& map, const Clust
   return volumes;
 }
 
+// Commit logs come first, since the choice of owners depends on them. Of the copies that wait for a disk's
+// slot (Q2), the one with the largest unfinished snapshot needs the least room and frees the most.
+std::vector<VolumeId> list_planning_order(const PlanContext& context) {
+  std::vector<std::pair<int64_t, VolumeId>> ranks;
+  for (const auto& [id, volume] : context.map.get_all_volumes()) {
+    int64_t staged_bytes = is_commit_log(id) ? INT64_MAX : 0;
+    for (const wire::StaleCopy& stale : volume.stale()) {
+      if (!context.space.has_room(stale.disk(), id, kFillingFraction))
+        staged_bytes = std::max(staged_bytes, context.space.get_staged_bytes(stale.disk(), id));
+    }
+    ranks.emplace_back(-staged_bytes, id);
+  }
+  std::ranges::sort(ranks);
+  std::vector<VolumeId> ids(ranks.size());
+  std::ranges::transform(ranks, ids.begin(), [](const auto& rank) { return rank.second; });
+  return ids;
+}
+
 void add_volume_events(const ClusterView& view, const wire::VolumeInfo& before, const wire::VolumeInfo& after,
                        const wire::VolumeReport* report, EventBatch& events) {
   const std::string name = std::to_string(after.id());
@@ -270,7 +288,8 @@ wire::MapUpdate plan_revision(const ClusterMap& map, const ClusterView& view, co
   }
   bool was_degraded = false;
   bool is_degraded = false;
-  for (const auto& [id, volume] : map.get_all_volumes()) {
+  for (const VolumeId id : list_planning_order(context)) {
+    const wire::VolumeInfo& volume = map.get_volume(id);
     const auto entry = reports.find(id);
     const wire::VolumeReport* report = entry == reports.end() ? nullptr : entry->second;
     std::optional<wire::VolumeInfo> row = plan_volume(context, volume, report);

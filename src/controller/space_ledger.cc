@@ -8,6 +8,13 @@
 namespace twinstore {
 namespace {
 
+// Volumes that together take this fraction of a disk share its slot, so that many small ones do not wait for
+// a map revision each. They keep the slot up to the second fraction, since their sizes are estimates.
+constexpr double kMaxJoiningFraction = 0.01;
+constexpr double kMaxSyncingFraction = 0.02;
+static_assert(kMaxJoiningFraction < kMaxSyncingFraction &&
+              kMaxCopyFraction + kMaxSyncingFraction < kFullFraction);
+
 int64_t get_stored_bytes(const DiskView& disk, VolumeId volume) {
   if (disk.report == nullptr) return 0;
   const auto& volumes = disk.report->usage().volumes();
@@ -63,6 +70,32 @@ int64_t SpaceLedger::get_missing_bytes(DiskId disk, VolumeId volume) const {
   return std::max<int64_t>(0, get_volume_bytes(volume) - get_stored_bytes(view_.disks[disk], volume));
 }
 
+int64_t SpaceLedger::get_staged_bytes(DiskId disk, VolumeId volume) const {
+  return std::max<int64_t>(0, get_stored_bytes(view_.disks[disk], volume) - get_volume_bytes(volume));
+}
+
+bool SpaceLedger::is_fetching(const wire::VolumeConfig& config, const wire::Member& member) const {
+  const auto is_working = [&](const wire::Member& other) {
+    const DiskView& disk = view_.disks[other.disk()];
+    return disk.condition >= DiskCondition::kCutOff && disk.incarnation == other.incarnation();
+  };
+  return !member.is_in_sync() && !member.is_log_only() && is_working(member) &&
+         std::ranges::any_of(config.members(), [&](const wire::Member& other) {
+           return other.is_in_sync() && is_working(other);
+         });
+}
+
+bool SpaceLedger::has_sync_slot(DiskId disk, VolumeId volume, bool is_syncing) const {
+  const int64_t bytes = get_volume_bytes(volume);
+  const int64_t other_bytes = is_syncing ? disks_[disk].syncing_bytes - bytes : disks_[disk].slot_bytes;
+  const wire::DiskReport* report = view_.disks[disk].report;
+  if (other_bytes <= 0 || report == nullptr || (is_syncing && disks_[disk].most_staged.second == volume))
+    return true;
+  return static_cast<double>(other_bytes + bytes) <=
+         (is_syncing ? kMaxSyncingFraction : kMaxJoiningFraction) *
+             static_cast<double>(report->capacity_bytes());
+}
+
 void SpaceLedger::count_config(VolumeId volume, const wire::VolumeConfig& config, int sign) {
   const int64_t bytes = sign * get_volume_bytes(volume);
   std::array<bool, 2> has_copy{};
@@ -70,6 +103,13 @@ void SpaceLedger::count_config(VolumeId volume, const wire::VolumeConfig& config
     if (member.is_log_only()) continue;
     DiskBytes& disk = disks_[member.disk()];
     disk.member_bytes += bytes;
+    if (is_fetching(config, member)) {
+      disk.syncing_bytes += bytes;
+      disk.slot_bytes = std::max(disk.slot_bytes, disk.syncing_bytes);
+      if (const int64_t staged_bytes = get_staged_bytes(member.disk(), volume);
+          staged_bytes > disk.most_staged.first)
+        disk.most_staged = {staged_bytes, volume};
+    }
     const int64_t missing_bytes = get_missing_bytes(member.disk(), volume);
     // A copy may have been completed after the last measurement of its disk.
     const wire::DiskReport* report = view_.disks[member.disk()].report;

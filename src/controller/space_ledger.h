@@ -28,6 +28,12 @@ class SpaceLedger {
   [[nodiscard]] bool is_overcommitted(DiskId disk) const {
     return find_free_bytes(disk, kMaxCopyFraction).value_or(0) < 0;
   }
+  // Whether a copy of `volume` may sync on `disk` although space is short: it is the only one there, has the
+  // largest unfinished snapshot, or all are small together. With `is_syncing`, it is already counted among
+  // them.
+  [[nodiscard]] bool has_sync_slot(DiskId disk, VolumeId volume, bool is_syncing) const;
+  // The bytes that `disk` holds of `volume` beyond one complete copy: those of an unfinished snapshot.
+  [[nodiscard]] int64_t get_staged_bytes(DiskId disk, VolumeId volume) const;
   // The fraction of `disk` that the volumes of which it is a member take, without logs and garbage.
   [[nodiscard]] double get_member_fraction(DiskId disk) const;
 
@@ -36,8 +42,17 @@ class SpaceLedger {
     // What its members still had to fetch when its usage was measured.
     int64_t pending_bytes = 0;
     int64_t member_bytes = 0;
+    // The size of the volumes whose members on the disk are fetching, or are queued to fetch.
+    int64_t syncing_bytes = 0;
+    // Its maximum during this revision. A slot is thus free only from the start of a revision, and goes to
+    // the volume that is planned first.
+    int64_t slot_bytes = 0;
+    // The staged bytes and the id of the one of those volumes that has staged the most.
+    std::pair<int64_t, VolumeId> most_staged{-1, 0};
   };
 
+  // Whether `member` is not in sync, and `config` has a working source for it.
+  [[nodiscard]] bool is_fetching(const wire::VolumeConfig& config, const wire::Member& member) const;
   [[nodiscard]] int64_t get_volume_bytes(VolumeId volume) const;
   [[nodiscard]] int64_t get_missing_bytes(DiskId disk, VolumeId volume) const;
   // The bytes below `fraction` of the capacity that are neither used nor assigned; empty if unknown.

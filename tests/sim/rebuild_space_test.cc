@@ -111,6 +111,33 @@ class RebuildSpaceTest : public ScenarioTest {
 
   bool is_lack_of_room_reported() { return has_finding("COPIES_LACK_ROOM"); }
 
+  // North returns with `used_percent` of its disks used, and needs every record again. South has ample space.
+  void return_north_after_overwrites(uint64_t used_percent, int64_t link_bytes_per_second) {
+    start_filled_cluster(2, 10);
+    capacity_bytes_ = get_max_used_bytes() * 100 / used_percent;
+    cut_power({1, 2, 3, 4});
+    run_for(2s);
+    for (size_t index = 0; index < kRecordsPerVolume; ++index) write_volumes(index, kValueBytes);
+    trim_logs();
+    for (DiskId disk = 1; disk <= 4; ++disk) get_cluster().get_disk(disk).set_capacity(capacity_bytes_);
+    get_network().set_link_rate(link_bytes_per_second);
+    restart({1, 2, 3, 4});
+  }
+
+  // The stale copies on disks that are up.
+  size_t count_postponed_copies() {
+    const ClusterMap& map = get_cluster().get_map();
+    size_t copy_count = 0;
+    for (const auto& [id, volume] : map.get_volumes()) {
+      for (const wire::StaleCopy& stale : volume.stale()) {
+        EXPECT_FALSE(stale.is_out_of_space())
+            << "volume " << id << " gives up its copy on disk " << stale.disk();
+        copy_count += map.get_disk(stale.disk()).state() == wire::DISK_STATE_UP ? 1 : 0;
+      }
+    }
+    return copy_count;
+  }
+
   uint32_t volume_count_ = 24;
   uint64_t capacity_bytes_ = 0;
   int write_count_ = 0;
@@ -277,6 +304,33 @@ TEST_F(RebuildSpaceTest, SiteCatchesUpAlthoughNoSnapshotFitsOnAnyOfItsDisks) {
   restart({1, 2, 3, 4});
   get_scenario().require_recovery();
   EXPECT_EQ(count_volumes_without_copy(kNorth), 0);
+}
+
+TEST_F(RebuildSpaceTest, Q2_SiteThatReturnsOverASlowLinkNeitherStopsWritesNorDeletesCopies) {
+  return_north_after_overwrites(74, 400'000);
+  // The writes take about a third of the link, and go on until the last copy is in sync.
+  for (int round = 0; !get_cluster().is_fully_redundant(); ++round) {
+    ASSERT_LT(round, 150);
+    ASSERT_NO_FATAL_FAILURE(write_volumes(kRecordsPerVolume, 3000));
+    count_postponed_copies();
+    run_for(250ms);
+  }
+  get_network().set_link_rate(NetworkOptions().link_bytes_per_second);
+}
+
+TEST_F(RebuildSpaceTest, Q2_PostponedCopiesCatchUpThroughPowerLosses) {
+  return_north_after_overwrites(81, 400'000);
+  run_for(5s);
+  for (const PeerId node : {1, 5, 2, 6}) {
+    ASSERT_GT(count_postponed_copies(), 0);
+    ASSERT_NO_FATAL_FAILURE(write_volumes(kRecordsPerVolume, 100));
+    cut_power({node});
+    run_for(1s);
+    restart({node});
+    run_for(4s);
+  }
+  get_network().set_link_rate(NetworkOptions().link_bytes_per_second);
+  EXPECT_TRUE(wait_for_full_redundancy());
 }
 
 }  // namespace

@@ -1,0 +1,62 @@
+# Postponing returning copies
+
+Model-written. The fix of [S7](../bugs/bug-S7-syncing-disk-stops-all-writes.md).
+
+## Problem
+
+All copies of a returning site joined at once, and each kept the new entries until its turn on the link. A disk's backlog thus grew at the write rate of all its volumes, for as long as the whole repair took.
+From 93% no snapshot fitted, at 94% copies were deleted, and at 95% the intact site refused puts, which it had served during the outage.
+
+The original script no longer showed it (one run): its records do not change during the outage, so the [catch-up by differences](snapshot-differences.md) is fast. With half of them overwritten, it does.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Stop and delete the syncing copies | Tried earlier. Writes that were acknowledged for two sites are left in one. |
+| A copy leaves the write set and keeps fetching | Not built. It needs a member state, and a lineage for a replica that gets no epoch starts. It also finds no room for its snapshot if it leaves only once the disk is full. |
+| Admit joins by predicted write rates | Not built. No rate per volume is reported, and a wrong prediction needs the next option anyway. |
+| Postpone all but one copy while a snapshot still fits | Chosen. Only the planner changes, and no message does. |
+
+## Why it is safe
+
+To the protocol, a postponed copy is a syncing member that was evicted. Its data stays under C12. It is postponed only beside working full copies in two disk groups, so commits go on under C11, and report their real durability.
+
+## Why it ends
+
+Let s be a volume's share of the disk, and b the entries that one volume receives while it is copied.
+
+1. Copies are postponed from 90% − s. The one that stays ends at no more than 90% + b, and snapshots are fetched up to 93%. So it finishes if b is under 3% of the disk, less the growth during one report.
+2. It is fetching: where a disk is short of space, a site without a full copy keeps only one returning member, which crosses the link. Two disks therefore never wait for each other.
+3. A finished copy frees its old records and its entries, so the next one starts no higher.
+4. All copies rejoin at 85% − s and are postponed again at 90% − s, but each such cycle keeps one copy until it is in sync.
+
+If b is larger, or the disk returns above 93% − s, the earlier rule applies: the waiting copy is deleted after 15 s, which makes room for the others. A link without spare capacity completes no copy under any rule.
+
+## Measurements
+
+Simulator: 24 volumes of 6% of a disk each, disks 74% full, every record overwritten, a link of 400 KB/s. One run each, sampled every 3 s.
+
+| Planner | Values of 2,000 bytes | Values of 3,000 bytes |
+|---|---|---|
+| Before | Peak 94%, a copy deleted, 46 s | A copy deleted, then puts refused |
+| One copy at a time, in order of ids | Peak 93%, one stall of 15 s that ended in a deletion, 70 s | Not run |
+| With the largest partial snapshot first, and one returning member per site chosen by it | Peak 88%, no deletion, 59 s | Peak 89%, no deletion, 63 s |
+
+The first version left partial snapshots on the disk while it started others, and dropped a half-finished copy whenever its site's other copy joined.
+It and the last row kept the copy that the node's report listed first. The final version keeps the largest partial snapshot, which needs no report.
+
+The lab script (disks of 200 MiB, 77% full, 24 Mb/s) ran once with each of the first two planners, for 120 s. Before: a peak of 93%, one refusal, deleted copies, and still degraded at the end. After: a peak of 90%, no refusal or deletion, and healthy after 114 s.
+
+## Cost
+
+- The repair above took 28% longer in a run that the old planner survived by deleting a copy. We suspect that the link idles while a disk's one slot holds a copy inside the site.
+- New writes of a postponed volume stay in one site for longer, and repair priorities do not order the postponed copies.
+- On disks above 85% − s, even a short outage is caught up one copy at a time.
+
+## Remains
+
+- A volume whose full copies are in one disk group needs its returning copy as the second failure domain, so that copy is not postponed.
+- A site's trial can end between two copies, since it waits only for syncing members.
+- At 1 MB/s and values of 6,000 bytes, the first version still filled a simulated disk. Untrimmed logs alone moved the intact site's disks by 12% there.
+- The random seeds give their disks no sizes, so they reach only the rule of one returning member per site. `RebuildSpaceTest.Q2_*` cover the rest, and fail without the fix.
