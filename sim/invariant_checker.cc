@@ -60,8 +60,9 @@ void InvariantChecker::observe_metadata(VolumeId volume, const std::string& meta
 
 void InvariantChecker::observe_durable_entry(DiskId disk, VolumeId volume, const LogEntry& entry) {
   for (const VolumeId child : map_.get_splits().get_children(volume)) {
-    if (map_.get_splits().has_inherited_epoch(child, volume, entry.epoch))
-      observe_durable_entry(disk, child, entry);
+    if (!map_.get_splits().has_inherited_epoch(child, volume, entry.epoch)) continue;
+    volumes_[child].history.inherit_branch(volumes_[volume].history, entry.epoch);
+    observe_durable_entry(disk, child, entry);
   }
   Entry& known = volumes_[volume].entries[{entry.epoch, entry.index}];
   known.disks.insert(disk);

@@ -11,6 +11,11 @@ bool VolumeHistory::add_lineage(const wire::Lineage& lineage) {
   return true;
 }
 
+void VolumeHistory::inherit_branch(const VolumeHistory& parent, Epoch epoch) {
+  while (epoch != 0 && starts_.emplace(epoch, parent.starts_.at(epoch)).second)
+    epoch = parent.starts_.at(epoch).parent;
+}
+
 LogPosition VolumeHistory::get_ancestor(LogPosition descendant, LogIndex index) const {
   Epoch epoch = descendant.epoch;
   while (epoch != 0 && starts_.at(epoch).first_index > index) epoch = starts_.at(epoch).parent;

@@ -13,6 +13,9 @@ class VolumeHistory {
  public:
   // Returns false if `lineage` starts an epoch elsewhere than an earlier lineage did.
   bool add_lineage(const wire::Lineage& lineage);
+  // Adds the branch that leads to `epoch` in the volume that this one was split from. A deposed owner may
+  // write on a branch that no lineage of the child has.
+  void inherit_branch(const VolumeHistory& parent, Epoch epoch);
   // The position at `index` on the branch that leads to `descendant`.
   [[nodiscard]] LogPosition get_ancestor(LogPosition descendant, LogIndex index) const;
 

@@ -34,6 +34,7 @@ but makes the last copy unreadable while it lives. Reading it was judged more us
 | 6004929 | A commit log was recovered without two committed entries. After its device was replaced, and before the node noticed, the simulated store's `get_runs` read the new, empty device, so the copy that the node kept in memory (L18) ended early. The real store answers from a catalog in memory, which keeps every unapplied entry. | A failed store keeps its runs. The product is unchanged. A second model accepted this from reading the real store. |
 | 6003415 (U15) | A node seemed to answer after its deadline. Its timer was set while its clock ran 5% slow, and kept its true delay when the clock became faster, so it fired about 65 ms late. The deadline check's timer was older, and was on time. | A change of the rate rescales the machine's pending timers. `TimersFollowAChangeOfTheClockRate`. |
 | 7014065 | An in-sync disk seemed to lack a committed entry. Two transactions with one id and different outcome keys got one timestamp in logs 100003 and 100004, and the checker took the other one's record. A second model confirmed from the trace that the entry node had all four acknowledgements of the right one. | The checker matches the outcome key too, which also keeps one transaction's record from vouching for the other. [The backup had the same mistake](bug-B65-adds-with-equal-id-and-version.md). |
+| 9102075 | The checker threw an exception. A paused former owner wrote an entry of an abandoned epoch after its volume had split, and the checker looked that epoch up in the child's history. | The child inherits the branch from its parent. |
 | 1228, 1460, 1865, 19965 | A site was destroyed while another fault got the other site evicted. No recovery can prove that nothing was acknowledged in between, so the volumes wait, as designed. | A site is destroyed only from a healthy state, and other faults pause until the failover is decided. `docs/guarantees.md` states the limit. |
 
 ## Weaknesses seen on the way

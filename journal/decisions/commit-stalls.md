@@ -51,6 +51,7 @@ The profile is stored in the repository, so that the tested program is the shipp
 ## Wrong guesses
 
 - **Flushes.** All disks did flush together, at twice the mean byte rate, and the log filled new segments with zeros meanwhile. Spreading them left the stalls as they were.
+- **Discards.** The file system is mounted with `discard`, and PostgreSQL deletes no files. With every deleted file kept by a hard link, p99 at 18,000 to 22,000 tx/s was still 86 to 675 ms.
 - **BBR.** The machine's default congestion control limits a connection to four packets for 200 ms of every 10 s, which fitted the stalls' length. Reno on every socket changed nothing that three noisy runs could show, and was dropped.
 - **More nodes.** Eighteen instead of twelve use more of the 20 cores, but cost 35% more per transaction, and their p99 passed 50 ms no later. The generator and the link then take 9 to 10 of their 12 cores, and stall too.
 - **A profile gains 3 to 7%,** as an earlier prototype suggested. CPU per transaction at a fixed rate indeed falls by only 2 to 5%, because the loops spend the rest on smaller batches.
