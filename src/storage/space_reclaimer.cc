@@ -75,7 +75,9 @@ Result<Duration> SpaceReclaimer::reclaim_space(uint64_t used_bytes) {
   uint64_t total_bytes = 0;
   for (const auto& [volume, bytes] : garbage_bytes) total_bytes += bytes;
   if (total_bytes <= used_bytes / kUsedBytesPerGarbageByte) return search_time;
-  const ReadPins::Ticket ticket = database_.get_read_pins().get_next_ticket();
+  // Until a write that the search has seen ends, a new read may find the old reference in the cell cache.
+  const ReadPins::Ticket ticket =
+      database_.run_between_writes([&] { return database_.get_read_pins().get_next_ticket(); });
   for (const auto& [volume, bytes] : garbage_bytes) TWINSTORE_TRY_IO(database_.flush(volume));
   for (auto& [space, files] : std::exchange(garbage_, {})) pinned_values_[space] = {ticket, std::move(files)};
   TWINSTORE_TRY_IO(free_unpinned_garbage());
@@ -147,6 +149,7 @@ Result<> SpaceReclaimer::free_value_garbage(CellSpace space, const FileGarbage& 
   if (is_removed) {
     const ValueDirectory& directory = values.get_directory();
     TWINSTORE_TRY_IO(directory.disk.remove_file(directory.get_file_path(space, file.number)));
+    database_.run_between_writes([&] { values.remove_empty_space(space); });
     // A link that a crash brought back would have holes only where its index has no value.
     released_holes_[file.number].erase(space);
   } else {
@@ -163,10 +166,16 @@ Result<> SpaceReclaimer::punch_released_holes(ValueFileNumber number) {
   std::vector<ByteRange> holes;
   for (size_t index = 0; index < spaces.size(); ++index)
     holes = index == 0 ? released[spaces[0]] : intersect_ranges(holes, released[spaces[index]]);
-  if (spaces.size() <= 1) released_holes_.erase(number);
+  if (spaces.empty()) released_holes_.erase(number);
   if (holes.empty()) return {};
-  return values.get_directory().disk.punch_holes(values.get_directory().get_file_path(spaces[0], number),
-                                                 holes);
+  Disk& disk = values.get_directory().disk;
+  const std::string path = values.get_directory().get_file_path(spaces[0], number);
+  const Result<FileSize> size = disk.measure_file(path);
+  TWINSTORE_TRY_IO(size);
+  // A link that no space has, as in the quarantine, may need any byte.
+  if (size->link_count > spaces.size()) return {};
+  if (spaces.size() == 1) released_holes_.erase(number);
+  return disk.punch_holes(path, holes);
 }
 
 }  // namespace twinstore

@@ -32,7 +32,7 @@ class SpaceReclaimer {
 
   Result<> find_value_garbage(CellSpace space);
   Result<> free_value_garbage(CellSpace space, const FileGarbage& file);
-  // Punches the holes that every space with a link to the file has released.
+  // Punches the holes that every space with a link to the file has released, unless it has another link.
   Result<> punch_released_holes(ValueFileNumber number);
   Result<> free_unpinned_garbage();
 

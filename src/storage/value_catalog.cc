@@ -128,19 +128,19 @@ Result<std::optional<ValueExtent>> ValueCatalog::try_adopt(CellSpace space, std:
 }
 
 Result<> ValueCatalog::release_logged_file(VolumeId volume, ValueFileNumber number, uint64_t size) {
-  {
-    const std::lock_guard lock(mutex_);
-    log_index_.remove_file(number);
-    // A fork may have given the file to another volume too.
-    for (auto& [id, state] : spaces_) {
-      const auto file = state.file_sizes.find(number);
-      if (file == state.file_sizes.end()) continue;
-      file->second = std::max(file->second, size);
-      state.needs_scan = true;
-    }
+  // First, because the scans that follow free nothing in a file with this link.
+  Disk& disk = directory_.disk;
+  TWINSTORE_TRY_IO(disk.remove_file(get_log_value_directory(disk).get_file_path({volume}, number)));
+  const std::lock_guard lock(mutex_);
+  log_index_.remove_file(number);
+  // A fork may have given the file to another volume too.
+  for (auto& [id, state] : spaces_) {
+    const auto file = state.file_sizes.find(number);
+    if (file == state.file_sizes.end()) continue;
+    file->second = std::max(file->second, size);
+    state.needs_scan = true;
   }
-  return directory_.disk.remove_file(
-      get_log_value_directory(directory_.disk).get_file_path({volume}, number));
+  return {};
 }
 
 bool ValueCatalog::was_logged(CellSpace space, ValueFileNumber number) const {
@@ -251,8 +251,12 @@ bool ValueCatalog::remove_file(CellSpace space, ValueFileNumber number, uint64_t
   if (state.file_sizes.at(number) != size) return false;
   state.file_sizes.erase(number);
   if (state.active_file == number) state.active_file = 0;
-  if (state.file_sizes.empty()) spaces_.erase(space);
   return true;
+}
+
+void ValueCatalog::remove_empty_space(CellSpace space) {
+  const std::lock_guard lock(mutex_);
+  if (spaces_.at(space).file_sizes.empty()) spaces_.erase(space);
 }
 
 std::map<CellSpace, ValueFileSizes> ValueCatalog::list_files() const {

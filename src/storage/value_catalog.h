@@ -30,7 +30,8 @@ struct InheritedValues {
 };
 
 // The value files of one database, and which keys may refer to them. It is kept only in memory. Thread-safe,
-// but begin_index_scan() and remove_file() must not run between the values of a write and their references.
+// but begin_index_scan() and the remove methods must not run between the values of a write and their
+// references.
 class ValueCatalog {
  public:
   ValueCatalog(Disk& disk, std::string path) : directory_{disk, std::move(path)} {}
@@ -83,6 +84,8 @@ class ValueCatalog {
   void finish_index_scan(CellSpace space, const ValueIndexSummary& summary);
   // Forgets a file, unless it has grown beyond `size`. Returns whether it did.
   bool remove_file(CellSpace space, ValueFileNumber number, uint64_t size);
+  // Forgets `space` if it has no file. It can then inherit values again, so delete the file's link first.
+  void remove_empty_space(CellSpace space);
 
   [[nodiscard]] std::map<CellSpace, ValueFileSizes> list_files() const;
   // The approximate size of the live large values of `space` from `start_key` on.
