@@ -1,7 +1,8 @@
 #pragma once
 
 // A copy that was built from a snapshot has no earlier log entries. Once every member is that new, only the
-// former copies can serve a change feed that is slightly behind.
+// former copies can serve a change feed that is slightly behind. The same holds once a split's two volumes
+// have moved apart.
 
 #include "common/runtime.h"
 #include "controller/volume_planner.h"
