@@ -32,6 +32,9 @@ because foreign cells stay in the reported size until their tables are compacted
 - Format 2 hashed a request volume by volume, so after a split a resend of such a transaction got `already_exists`. The test on released data found it; the hash now groups by initial volume.
 - The room check first counted half of the whole volume. A volume of photos on a disk that was 85% full could then never split, although value files are not rewritten. It counts only tables.
 - Punching a hole for one volume would destroy the other's value in a shared file. The reclaimer punches only what all linking generations have released.
+- A model-written review found that balance expired feed positions from before a split, 90 s after it and without a fault: each volume kept an old member, but no disk kept both. Retention now
+  looks at a volume together with its ancestors. Resetting `join_seconds` at the split was simpler, but would keep every copy that moves in the next 10 minutes, or mistake a later member for an original one.
+- The same review found that a returning disk forked a former log-only copy before deleting it. A simulated disk that such a log had filled to 70% then failed at each of its 7 opens in 120 s. Such forks now wait until the map needs them.
 
 ## Checks
 

@@ -19,7 +19,6 @@ void VolumeForks::add_fork(Replica& parent, VolumeId child) {
   Fork& fork = forks_[{parent.get_volume(), parent.get_disk().id}];
   fork.parent = &parent;
   fork.children.push_back(child);
-  if (fork.children.size() == 1) start_fork(fork);
 }
 
 void VolumeForks::remove_copy(VolumeId volume, DiskId disk) {
@@ -27,21 +26,30 @@ void VolumeForks::remove_copy(VolumeId volume, DiskId disk) {
   forks_.erase({volume, disk});
 }
 
-void VolumeForks::start_fork(Fork& fork) {
-  const CopyId id{fork.parent->get_volume(), fork.parent->get_disk().id};
-  fork.replica_fork = std::make_unique<ReplicaFork>(context_.runtime, *fork.parent, fork.children.front(),
-                                                    std::bind_front(&VolumeForks::finish_fork, this, id));
+void VolumeForks::start_forks(const std::function<bool(VolumeId parent, DiskId disk)>& can_skip) {
+  for (auto& [id, fork] : forks_) {
+    if (fork.replica_fork || can_skip(id.first, id.second)) continue;
+    fork.replica_fork = std::make_unique<ReplicaFork>(context_.runtime, *fork.parent, fork.children.front(),
+                                                      std::bind_front(&VolumeForks::finish_fork, this, id));
+  }
 }
 
 void VolumeForks::finish_fork(CopyId id, const StoredVolume& child) {
   Fork& fork = forks_.at(id);
   fork.children.pop_front();
-  fork.children.empty() ? static_cast<void>(forks_.erase(id)) : start_fork(fork);
+  fork.replica_fork.reset();
+  if (fork.children.empty()) forks_.erase(id);
   on_forked_(id.first, id.second, child);
 }
 
 bool VolumeForks::has_fork(DiskId disk) const {
   return std::ranges::any_of(forks_, [&](const auto& entry) { return entry.first.second == disk; });
+}
+
+std::vector<VolumeId> VolumeForks::list_pending_children(VolumeId parent, DiskId disk) const {
+  const auto fork = forks_.find({parent, disk});
+  if (fork == forks_.end()) return {};
+  return {fork->second.children.begin(), fork->second.children.end()};
 }
 
 bool VolumeForks::is_waiting(VolumeId volume, DiskId disk) const {

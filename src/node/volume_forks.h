@@ -20,7 +20,10 @@ class VolumeForks {
   // The children in the map that no earlier call has returned for this copy. A child's copy that was deleted
   // since is therefore not forked again.
   std::vector<VolumeId> take_new_children(const Replica& parent);
+  // The fork waits for start_forks().
   void add_fork(Replica& parent, VolumeId child);
+  // Starts the next fork of each copy that has none in progress, unless `can_skip` accepts the copy.
+  void start_forks(const std::function<bool(VolumeId parent, DiskId disk)>& can_skip);
   // Call before the replica is destroyed.
   void remove_copy(VolumeId volume, DiskId disk);
 
@@ -28,6 +31,8 @@ class VolumeForks {
   [[nodiscard]] bool is_forking(VolumeId parent, DiskId disk) const {
     return forks_.contains({parent, disk});
   }
+  // The children that the copy has yet to fork.
+  [[nodiscard]] std::vector<VolumeId> list_pending_children(VolumeId parent, DiskId disk) const;
   // Whether the copy is forking, or a fork has yet to create it or one of its ancestors.
   [[nodiscard]] bool is_waiting(VolumeId volume, DiskId disk) const;
 
@@ -40,12 +45,11 @@ class VolumeForks {
 
   struct Fork {
     Replica* parent = nullptr;
-    // The first is in progress.
     std::deque<VolumeId> children;
+    // That of the first child, once it has started.
     std::unique_ptr<ReplicaFork> replica_fork;
   };
 
-  void start_fork(Fork& fork);
   void finish_fork(CopyId id, const StoredVolume& child);
 
   const NodeContext& context_;

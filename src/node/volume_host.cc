@@ -53,6 +53,12 @@ bool is_working_copy(const ClusterMap& map, const wire::VolumeInfo& volume, cons
          disk.incarnation() == member.incarnation();
 }
 
+bool has_working_copy(const ClusterMap& map, const wire::VolumeInfo& volume) {
+  return std::ranges::any_of(volume.config().members(), [&](const wire::Member& member) {
+    return is_working_copy(map, volume, member);
+  });
+}
+
 }  // namespace
 
 void VolumeHost::attach_disk(LocalDisk disk, std::vector<StoredVolume> volumes) {
@@ -72,6 +78,7 @@ void VolumeHost::attach_disk(LocalDisk disk, std::vector<StoredVolume> volumes) 
     }
   }
   for (const auto& [id, info] : context_.map.get_all_volumes()) apply_volume(id);
+  start_forks();
 }
 
 void VolumeHost::detach_disk(DiskId disk) {
@@ -131,7 +138,8 @@ bool VolumeHost::has_confirmed_copy(VolumeId volume, Time min_evidence_time) con
 }
 
 bool VolumeHost::try_delete_copy(VolumeId volume, DiskId disk) {
-  if (forks_.is_waiting(volume, disk)) return false;
+  if (forks_.is_waiting(volume, disk) && !(forks_.is_forking(volume, disk) && can_skip_fork(volume, disk)))
+    return false;
   const wire::DiskInfo& row = context_.map.get_disk(disk);
   const Time now = context_.runtime.now();
   const auto [entry, is_new] =
@@ -144,9 +152,15 @@ bool VolumeHost::try_delete_copy(VolumeId volume, DiskId disk) {
   // The merge of the outline may request the disk's inventory again.
   if (map_follower_.find_unmerged_outline() != nullptr || row.inventory_revision() != 0) return false;
   // A former copy of a commit log holds records that were released since, which must not apply again.
-  if (!is_commit_log(volume) && (!min_evidence_time || !has_confirmed_copy(volume, *min_evidence_time)))
+  const auto is_confirmed = [&](VolumeId dependent) {
+    return min_evidence_time && has_confirmed_copy(dependent, *min_evidence_time);
+  };
+  if (!is_commit_log(volume) && !std::ranges::all_of(list_dependent_volumes(volume, disk), is_confirmed))
     return false;
   TWINSTORE_PROBE("node.remove_copy");
+  // An interrupted fork may have written to them.
+  for (const VolumeId child : forks_.list_pending_children(volume, disk))
+    disks_.at(disk).store.remove_volume(child);
   disks_.at(disk).store.remove_volume(volume);
   remove_copy(volume, disk);
   return true;
@@ -168,6 +182,7 @@ bool VolumeHost::apply_map(const wire::MapUpdate& update) {
                           volume.history().rbegin()->owner() != 0 &&
                           context_.map.get_disk(volume.history().rbegin()->owner()).node() == context_.node;
   }
+  start_forks();
   retained_logs_.apply_map();
   schedule_lease_release();
   return has_lost_ownership;
@@ -191,8 +206,8 @@ void VolumeHost::apply_volume(VolumeId volume) {
     if (context_.map.get_disk(disk).inventory_revision() == 0) continue;
     if (const auto stored = stored_volumes.extract(volume)) add_copy(disks_.at(disk), stored.mapped());
   }
-  if (const VolumeId parent = context_.map.get_splits().get_parent(volume)) start_forks(parent);
-  start_forks(volume);
+  if (const VolumeId parent = context_.map.get_splits().get_parent(volume)) add_forks(parent);
+  add_forks(volume);
   const std::set<DiskId> copy_disks = get_copy_disks(context_.map.get_volume(volume));
   for (const DiskId id : copy_disks) {
     const auto disk = disks_.find(id);
@@ -222,7 +237,7 @@ wire::Lineage VolumeHost::find_stored_lineage(VolumeId volume, DiskId disk) {
   return parse_stored<wire::Lineage>(stored == unknown_volumes_[disk].end() ? "" : stored->second.metadata);
 }
 
-void VolumeHost::start_forks(VolumeId volume) {
+void VolumeHost::add_forks(VolumeId volume) {
   if (context_.map.get_splits().get_children(volume).empty()) return;
   for (const auto& [disk, local_disk] : disks_) {
     HostedRecordVolume* copy = as_record_volume(volume, find_copy(volume, disk));
@@ -239,6 +254,27 @@ void VolumeHost::start_forks(VolumeId volume) {
   }
 }
 
+std::vector<VolumeId> VolumeHost::list_dependent_volumes(VolumeId volume, DiskId disk) const {
+  std::vector<VolumeId> volumes = forks_.list_pending_children(volume, disk);
+  for (size_t index = 0; index < volumes.size(); ++index)
+    std::ranges::copy(context_.map.get_splits().get_children(volumes[index]), std::back_inserter(volumes));
+  volumes.push_back(volume);
+  return volumes;
+}
+
+bool VolumeHost::can_skip_fork(VolumeId parent, DiskId disk) const {
+  // The controller learns of a child's copy only once it exists.
+  const auto is_served_elsewhere = [&](VolumeId volume) {
+    const wire::VolumeInfo* row = context_.map.find_volume(volume);
+    return row != nullptr && !get_copy_disks(*row).contains(disk) && has_working_copy(context_.map, *row);
+  };
+  return map_follower_.find_unmerged_outline() == nullptr &&
+         context_.map.get_disk(disk).inventory_revision() == 0 &&
+         std::ranges::all_of(list_dependent_volumes(parent, disk), is_served_elsewhere);
+}
+
+void VolumeHost::start_forks() { forks_.start_forks(std::bind_front(&VolumeHost::can_skip_fork, this)); }
+
 void VolumeHost::finish_fork(VolumeId parent, DiskId disk, const StoredVolume& child) {
   add_copy(disks_.at(disk), child);
   const Time now = context_.runtime.now();
@@ -253,6 +289,7 @@ void VolumeHost::finish_fork(VolumeId parent, DiskId disk, const StoredVolume& c
     apply_volume(volume);
     std::ranges::copy(context_.map.get_splits().get_children(volume), std::back_inserter(volumes));
   }
+  start_forks();
   schedule_lease_release();
   services_.barrier.tick();
   for (MessageQueue::Entry& entry : forks_.take_messages()) handle_message(entry.sender, entry.message);
@@ -433,12 +470,7 @@ Timestamp VolumeHost::compute_required_timestamp_floor() {
 
 void VolumeHost::report_copy_if_waiting(HostedVolume& copy, wire::NodeReport& report) const {
   const wire::VolumeInfo& row = context_.map.get_volume(get_volume(copy));
-  const auto is_working = [&](const wire::Member& member) {
-    return is_working_copy(context_.map, row, member);
-  };
-  if (std::ranges::any_of(row.config().members(), is_working) ||
-      unlisted_copies_.contains({row.id(), copy.get_disk()}))
-    return;
+  if (has_working_copy(context_.map, row) || unlisted_copies_.contains({row.id(), copy.get_disk()})) return;
   const auto disk = std::ranges::find(*report.mutable_disks(), copy.get_disk(), &wire::DiskReport::id);
   TWINSTORE_CHECK(disk != report.mutable_disks()->end());
   *disk->add_waiting_copies() = make_inventory_entry(copy);

@@ -55,8 +55,14 @@ class VolumeHost final : public DiskSet::Listener {
   void add_copy(const LocalDisk& disk, const StoredVolume& stored);
   void remove_copy(VolumeId volume, DiskId disk);
   void apply_volume(VolumeId volume);
-  // Suspends and forks each copy of `volume` that is from before one of its splits.
-  void start_forks(VolumeId volume);
+  // Suspends each copy of `volume` that is from before one of its splits, until it has forked.
+  void add_forks(VolumeId volume);
+  // `volume`, and those that the pending forks of its copy on `disk` would create.
+  [[nodiscard]] std::vector<VolumeId> list_dependent_volumes(VolumeId volume, DiskId disk) const;
+  // Whether the map needs neither the copy nor its forks, so that it only waits for its deletion.
+  [[nodiscard]] bool can_skip_fork(VolumeId parent, DiskId disk) const;
+  // A fork copies the unapplied entries, for which the disk may lack room, so only the needed ones start.
+  void start_forks();
   void finish_fork(VolumeId parent, DiskId disk, const StoredVolume& child);
   // The lineage that `disk` has for `volume`; empty if it has none.
   wire::Lineage find_stored_lineage(VolumeId volume, DiskId disk);

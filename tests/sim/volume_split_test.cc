@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/etcd/recovered_map.h"
+#include "controller/feed_retention.h"
 #include "sim/loss_operator.h"
 #include "tests/sim/commit_log_test.h"
 #include "tests/sim/feed_checker.h"
@@ -408,6 +409,72 @@ TEST_F(SlowForkTest, S1_ForkThatNoDiskHasFinishedIsRepeated) {
   restart(get_cluster().list_nodes());
   ASSERT_TRUE(wait_for_full_redundancy());
   EXPECT_EQ(scan_records(make_scan()).value(), records_);
+}
+
+TEST_F(VolumeSplitTest, S7_FeedContinuesAfterBalanceHasSeparatedTheVolumes) {
+  FeedChecker feed;
+  read_feed(feed, "north/");
+  std::vector<std::string> keys;
+  for (uint32_t index = 0; index < 4; ++index) keys.push_back(find_key("north/sum{}", index, 4));
+  const Timestamp version = get_scenario().commit(make_increments("add", keys)).value().version();
+  // A fork copies only the entries that are not applied.
+  run_for(2s);
+  ASSERT_TRUE(start_split(4) && wait_for_purges());
+  run_for(90s);
+  for (const wire::Member& member : get_volume(kChild).config().members())
+    ASSERT_FALSE(is_member(member.disk())) << "disk " << member.disk() << " still has both volumes";
+  read_feed(feed, "north/", version);
+  EXPECT_EQ(feed.versions.size(), keys.size());
+
+  for (const PeerId peer : get_cluster().list_peers())
+    get_cluster().get_machine(peer).set_wall_clock_skew(kMinFeedRetention);
+  EXPECT_TRUE(wait_until([&] {
+    return std::ranges::all_of(get_map().get_volumes(),
+                               [](const auto& entry) { return entry.second.stale().empty(); });
+  }));
+}
+
+class TwoCopySplitTest : public VolumeSplitTest {
+ protected:
+  void SetUp() override { start_cluster({.copies_per_site = 2, .scrub_interval = 24h}); }
+};
+
+// A fork copies the unapplied entries, which are all that a log-only member has.
+TEST_F(TwoCopySplitTest, ReturningDiskDeletesAnUnlistedLogThatItHasNoRoomToFork) {
+  const DiskId original = get_south_member();
+  const DiskId replacement = find_coordinator(1, kSouth);
+  cut_power({original});
+  ASSERT_TRUE(wait_until([&] { return is_member(replacement) && is_activated(); }));
+  // These values are staged, so the commit logs take no space for them.
+  for (int index = 0; index < 20; ++index) ASSERT_TRUE(put_text(fmt::format("{:x<500000}", index)));
+  run_for(1s);
+  ASSERT_TRUE(find_member(get_volume().config(), replacement)->is_log_only());
+  Disk& disk = get_cluster().get_disk(replacement);
+  disk.set_capacity(disk.measure_usage().used_bytes * 100 / 70);
+  cut_power({replacement});
+  restart({original});
+  ASSERT_TRUE(wait_until([&] { return is_in_sync(original) && get_volume().stale().empty(); }));
+  ASSERT_TRUE(start_split() && wait_for_purges());
+
+  restart({replacement});
+  run_for(10s);
+  EXPECT_TRUE(disk.is_open());
+  EXPECT_EQ(disk.get_open_count(), 2);
+  EXPECT_TRUE(get_cluster().is_fully_redundant());
+}
+
+TEST_F(TwoCopySplitTest, UnlistedCopyForksOnceTheChildHasNoWorkingCopy) {
+  ASSERT_TRUE(put_text("old", child_key_));
+  run_for(2s);
+  const DiskId former = get_south_member();
+  get_cluster().get_disk(former).fail();
+  ASSERT_TRUE(wait_until([&] { return !get_copy_disks(get_volume()).contains(former); }));
+  ASSERT_TRUE(start_split() && wait_for_purges());
+  for (const DiskId disk : get_copy_disks(get_volume(kChild))) get_cluster().get_disk(disk).fail();
+  run_for(3s);
+  get_cluster().get_disk(former).heal();
+  EXPECT_TRUE(wait_until(
+      [&] { return get_cluster().get_disk(former).get_image().cells.find_volume(kChild) != nullptr; }));
 }
 
 class AutomaticSplitTest : public VolumeSplitTest {
