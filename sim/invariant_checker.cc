@@ -53,14 +53,7 @@ InvariantChecker::InvariantChecker(World& world, const ClusterMap& map, const st
 }
 
 void InvariantChecker::observe_metadata(VolumeId volume, const std::string& metadata) {
-  const auto lineage = parse_stored<wire::Lineage>(metadata);
-  // A node that was paused may first store an epoch from before a split after that split.
-  for (const VolumeId child : map_.get_splits().get_children(volume)) {
-    if (!lineage.epochs().empty() &&
-        map_.get_splits().has_inherited_epoch(child, volume, *lineage.epochs().rbegin()))
-      observe_metadata(child, metadata);
-  }
-  if (!volumes_[volume].history.add_lineage(lineage)) {
+  if (!volumes_[volume].history.add_lineage(parse_stored<wire::Lineage>(metadata))) {
     world_.report_violation("one history: an epoch of volume {} has two different starts", volume);
   }
 }
