@@ -42,3 +42,6 @@ G1's script (one volume, 300 MiB disks, 2 and then 4 nodes a site, no command) u
 At about 10 MB/s, and with the first room check, the writes outran splits and moves at 56%.
 
 Scripted tests catch all ten planted bugs `s1_` to `s7_`. Of six that were also run on 120 seeds, five were caught there; a scan that keeps its outdated volumes was not.
+
+One seed of 520 after that review failed its convergence check. After a restart, 12 volumes replayed 800 snapshot pins on a disk, and the simulated store charges each a write latency of 40 ms,
+which exceeds the check's 20 s. It passed with a longer timeout, which was not kept. The real store shares one snapshot among consecutive requests; the simulated one does not yet.
