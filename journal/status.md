@@ -1,102 +1,88 @@
 # Status
 
-Model-written. The version is 0.3.0-dev; nothing has been released since 160e5a6. [known-issues.md](../docs/known-issues.md) lists the open bugs.
-No known bug loses an acknowledged write. **The speed goals are missed,** except that a rebuild fills the link.
+Model-written. The version is 0.3.0-dev; nothing has been released since 160e5a6. [known-issues.md](../docs/known-issues.md) lists the open bugs, and [lessons/](README.md) what they taught.
+No known bug loses an acknowledged write or gives a wrong answer. **The speed goals are missed,** except that a rebuild fills the link.
 
 ## Done since 160e5a6
 
 | Area | Result |
 |---|---|
-| Losses and wrong answers | [One rule for exactly once](decisions/exactly-once.md), [settings in the map](decisions/cluster-settings.md), backups that [distrust their store](decisions/backup-store-trust.md), and W1 to W10. E9 and the remainders of U12 and N31 are limits. |
-| Sick site | [Suspension, trial and return](decisions/sick-site.md). Throttled disks fail no commit, against 89 to 100% before. |
-| Second failures | Volumes [exclude a dead commit log](decisions/dead-commit-log.md). Three witnesses, and [changes of the controllers](decisions/changing-controllers.md) on a running cluster. |
-| Overload | A [latency window](decisions/counter-window.md) for counters. |
-| Commit path | [One sync](decisions/one-sync.md), the [partner commit](decisions/partner-commit.md), [less work per transaction](decisions/commit-path-work.md), and a lower [idle cost](decisions/idle-cost.md). A fixed tick, few coordinators, a flat encoding and [io_uring](decisions/log-writes.md) were measured or estimated, and not adopted. |
-| Storage | [A database per volume generation](decisions/volume-files.md), outcomes in files by age, reserved space, [one read per lookup](decisions/lookups.md), [staged values](decisions/staged-values.md), a [segment index](decisions/segment-index.md), and a sizing page. |
-| Layout | `scan/`, `feed/`, `import/`, `upgrade/`, a list of public client headers, and `CellDatabase` split by job. |
+| Losses and wrong answers | [One rule for exactly once](decisions/exactly-once.md), [settings in the map](decisions/cluster-settings.md), backups that [distrust their store](decisions/backup-store-trust.md), and W1 to W10 |
+| Partial and second failures | [A sick site](decisions/sick-site.md), [a dead commit log](decisions/dead-commit-log.md), three witnesses, [changes of the controllers](decisions/changing-controllers.md), and [postponed copies](decisions/postponed-copies.md) on full disks |
+| Overload | [Stages](decisions/counter-stages.md) that refuse counters only in a proven overload, a throttle in all clients, and a rank for readers' lookups |
+| Commit path | [One sync](decisions/one-sync.md), the [partner commit](decisions/partner-commit.md), [less work](decisions/commit-path-work.md), a [recorded profile](decisions/commit-stalls.md), reads from the nearest copy, and several nodes per machine |
+| Storage | [A database per volume generation](decisions/volume-files.md), [one read per lookup](decisions/lookups.md), [staged values](decisions/staged-values.md) and a [segment index](decisions/segment-index.md) |
+| Recovery | [Pipelined snapshots that send only differences](decisions/snapshot-differences.md), [repair priorities and moves off slow nodes](decisions/repair-moves.md), backups and restores on the nodes, bulk loads, [volumes that split](../docs/growth.md), and a balance of bytes. Rebuilds send chunks, not files, and restores log their records instead of ingesting files. |
+| Applications | Transaction functions with range conditions, shared snapshots and aggregates, a Java client, one retry policy with conformance scenarios, and a tutorial |
+| Operators | Rolling upgrades, authors of changes, `twinstore audit`, `twinstore load`, request ids, and etcd 3.5 |
 
 ## Figures
 
-The linked files have the methods. Only the first three rows come from three alternating runs on an otherwise idle machine.
+The linked files have the methods. Most are single runs on a shared machine. The benchmark machine lost up to 11 cores to its hypervisor in half of its runs.
 
-| Measure | Before | Now | Gate | Source |
+| Measure | 160e5a6 or before the change | Now | Gate | Source |
 |---|---|---|---|---|
-| Highest rate for 20 s, against PostgreSQL | 0.65x | **0.9x** | 1.8x | [bb15d4e](measurements/commit-path-against-postgresql.md); the ranges overlap |
-| CPU per transaction at that rate, us | 1,305 to 1,691 | **907 to 1,496** | 600 | The same |
-| Realistic case, tx/s | 4,013 to 4,580 | 5,291 and 5,712 | | The same. PostgreSQL's figure is no basis for a ratio. |
-| Median commit at 2,000 tx/s, ms | 8.6 | 4.9 | 8 | [Two runs](decisions/partner-commit.md), with two other changes and disks in memory. No gain on 48 virtual machines. |
-| Idle CPU of 48 nodes, cores | 3.7 to 4.6 | 2.24 to **2.54** | 2.5 | [Idle cost](decisions/idle-cost.md) |
-| Site's failover, 48 machines, s | 0.79 | 0.63 | 1 in each of five | [One loss each](measurements/where-the-time-goes.md) |
+| Highest rate against PostgreSQL, one disk | 0.65x | **0.9x** | 1.8x | [One undisturbed run of three](measurements/commit-path-against-postgresql.md) |
+| The same with both in memory, without real syncs | | **1.6x**; 28,000 tx/s | | The same |
+| CPU per transaction, disk; memory, us | 1,305 to 1,691 | **886**; 504 | 600 | The same |
+| One machine's rate, 8 cores against 1 | 1.4x | 3.5x; worst run **2.9x** | 3x | [Three runs, in memory](../docs/performance.md#cores-of-one-machine) |
+| Median commit at 2,000 tx/s, ms | 8.6 | 4.9 | 8 | [Two runs](decisions/partner-commit.md). No gain on 48 virtual machines. |
+| Idle CPU of 48 nodes, cores | 3.7 to 4.6 | 2.24 to **2.54** | 2.5 | [Idle cost](decisions/idle-cost.md), before 4459974 |
+| Site's failover, 48 machines, s | 0.79 | 0.63 | 1 in each of five | [One loss each](measurements/where-the-time-goes.md), before 4459974 |
 | Rebuild of 99 GB, 48 machines, s | 136 | 95 | 95 (limit 79) | The same |
-| Counter p99 in a rebuild, against healthy | 3.3x | 1.49x | 1.5x (target **1.25x**) | [One run](decisions/link-window.md) at 200 Mb/s |
-| Goodput at 2x and 5x the CPUs' capacity | | **83% and 71%**, once 77% and 38% | 90% | [Two runs](decisions/counter-window.md), on [shared cores](decisions/generator-collapse.md#why-drill-surge-varies) |
-| Commits that fail without a log's four disks | 34.9% | 0% | | [Dead commit log](decisions/dead-commit-log.md) |
+| Counter p99 in a rebuild: across the link; inside a site | 3.3x; 4.0x | 1.49x (1.19x simulated); 1.35x, but **16x** in another run | 1.5x | [Repair latency](decisions/repair-latency.md) |
+| Transactions that fail at a site's loss under 20,000 lookups/s | 383 | 0 | 0 | [Simulator only](decisions/counter-stages.md) |
+| Goodput at 2x and 5x: simulator; real processes | | 93% or more; **52 to 72%** | 90% | The same |
+| Link bytes after a trimmed log, 1% changed | 100% | 0.7 to 2.7% | 10% | [Differences](decisions/snapshot-differences.md) |
+| Rebuild with one slow machine, against the link | 1.5x | **1.5x** (1.25x equal nodes) | 1.3x | [One lab run](decisions/repair-moves.md) |
+| Restore, device bytes per byte and copy: text; images; random | 4.2; 1.05; 4.6 | 1.14; 1.05; **2.66** | 1.5 | [Performance](../docs/performance.md#backup-and-restore) |
+| Restore rate from 4 to 8 nodes, MB/s | 25 to 35 | **41 to 59** | Grows with the nodes | The same |
+| Bytes; owners per node after doubling the nodes | Some have none | Within 11%; 17% | 25% | [Growth](../docs/growth.md) |
+| Statewide count against PostgreSQL, 1; 4 million rows | 70x | 1 to 2x; **about 4x** | 3x | [Performance](../docs/performance.md) |
 | Device reads per present; absent key | 3.5; 1.2 | 1.00; 0.008 | 1.2; 0.1 | [Lookups](decisions/lookups.md) |
-| MB rewritten to expire outcomes, per volume-hour | 15 to 863 | 0.001 | 5 | [Sizing](../docs/sizing.md#measurements) |
-| Share of a volume read to drop it | 100% | 0.03% or less; 0.8% of a small one | 1% | The same, and [volume files](decisions/volume-files.md) |
-| Device bytes per photo byte | 14.2 | 4.43, but 6.2 on 48 machines | 5 | [Staged values](decisions/staged-values.md). One upload takes 3.3 ms instead of 2.4. |
-| Bytes read per byte of catch-up | 17 | 1.2 to 2.8 | | [Segment index](decisions/segment-index.md) |
-| Lines in `src/` | 67,400 | **80,600** | Fewer | |
+| Device bytes per photo byte | 14.2 | 4.43, but 6.2 on 48 machines | 5 | [Staged values](decisions/staged-values.md) |
+| Lines in `src/` | 67,400 | **92,300** | Fewer | |
 
 ## Checks
 
-| Check | Code | Result |
-|---|---|---|
-| [Independent history check](measurements/promise-check-4027901.md) | 4027901 | 257,381 commits, no violation. One early expiry of a feed token, with one copy per site, is unexplained. |
-| Independent reading of the protocol | | No loss. It found a scan that never ended, which is fixed. |
-| Independent reading of the storage | | **Two losses after I/O errors in the new layout,** fixed in 582d20f with tests. 1a3e65c closes two more suspicions, without a failing test. |
-| [Review of the changed tests](measurements/changed-tests-since-8590064.md) | | Nine had become weaker, and are repaired. |
-| The same history check, with a new seed | dc4def2 | 8 scenarios and 31,325 commits, no violation. |
-| 6,000 new simulator seeds, from 5,000,000 | 9c92848 | All pass. |
-| 20,000 new seeds, from 6,000,000 | dc4def2 | **Two fail.** 6004929 was [a mistake of the simulated store](bugs/simulator-bugs.md#in-the-simulator). 6003415 is a late reply (U15), perhaps from a change of clock drift between two timers. |
-| 20,000 new seeds, from 7,000,000 | 92a01f2 | **Two fail, and are not fixed;** see below. |
-| All reproductions but the 11 of overload | dc4def2 | 138 of 158 pass; see below. |
+CHECKS
 
-Seed 7014065 reports an in-sync disk without a committed entry. By its trace the checker is wrong: two transactions with one id and different outcome keys got one timestamp in two logs,
-and `InvariantChecker::check_acknowledgement` took the other one's record. The acknowledged record had all four acknowledgements. The checker should match the outcome key too. No second reader has seen this,
-and the manual was not found to say whether two transactions may share a version. Seed 7005694 stays `HEALTH_DEGRADED` (U16) while the map's revision keeps rising.
-
-Of the other 20 reproductions, five show documented behavior (G1, U14 twice, E10's remainder, and a resend's weaker durability). Fifteen gave no valid verdict, and were not adapted:
-five read the old layout of a disk, four need an approved change of the API, two need the programs of 0ede9cc, one lacks `protoc-gen-go`, and one cannot stop a commit log any more.
-`rebuild-overflow-fails-whole-site` is refused space in its set-up, and `recover-merges-histories` was refused `controller recover` at a load average of about 60. A copy that prints the reason then passed, so the reason is unknown.
-
-The sanitizers, real Amazon S3 and etcd 3.5 were not run.
+The sanitizers, real Amazon S3 and the systemd steps were not run. `make test` runs etcd 3.4 only. Most new planted bugs were checked by hand-built mutants, not by a full run of `sim/plant_bugs.py`.
 
 ## Missed gates
 
 | Gate | State |
 |---|---|
-| 20,000 seeds pass | U15, U16 and seed 7014065 are open. |
-| 1.8 times PostgreSQL, 600 us | Stalls of 100 to 240 ms, whose cause is not known, set the rate. The best step of 5 s was 21,707 tx/s. |
-| Every core; reads from the nearest copy | Not begun. One loop per node is the ceiling on 48 machines. |
-| Four nodes a site, 20,000 connections | The one run had a gap of 4.4 s and 2,900 failed transactions. With 9,000 connections, [5 of 8 runs pass](decisions/generator-collapse.md#the-gate), over three set-ups of the generator. |
-| Flat goodput (U9, F4) | Refusals cost too much CPU; with mostly lookups, a node far over its capacity serves 10%. `SurgeKnownIssue` and the `IsExpectedTo` tests hold the gate. |
-| No failure at a site's loss under 20,000 lookups a second | **F9 is probably a regression** of the latency window: 396 counter transactions failed on 48 machines, against none before. |
-| A full disk only refuses | S7 and U6 are open; S8, S28 and G3 are narrower. Storing photos at full rate still evicts disks. |
-| A new mechanism deletes the old one | The partner commit stands beside the former path, which busy nodes take. Staged values stand beside inline ones, and the old disk layout is read for its migration. No search for leftover rules and constants was made. |
-| Each change's own gain | The partner commit was timed with two other changes, and the parts of the counter window only together. |
-| `src/` shrinks; simpler failure detection | It grew by 13,200 lines, and detection has as many constants. |
-| Deterministic tests in 10 minutes | Lab tests still use real time. A fresh clone took 13 minutes on a loaded machine. |
+| 1.8 times PostgreSQL, 600 us | The benchmark's 24 disk directories share one device, which [stalls](decisions/commit-stalls.md) under 25 to 30 KB per transaction. In memory the loops are the limit, with a flat profile. A comparison with a device per copy is not made. |
+| Flat goodput on real processes (U9) | Handshakes are suspected; it was not profiled. |
+| Four nodes a site, 20,000 connections | No request fails, but p99 is 0.5 s during the return, on 10 shared cores. |
+| Rebuild p99, restore rate and service gap at 48 nodes | The present code has not run on separate machines. |
+| 30 or 100 TB restored in a day | Marginal and missed, by extrapolation from 8 nodes. Outcomes, the sorting of changes and an import's parsing still run in one process. |
+| Reports yield to counters | Four continuous aggregates raise counter p99 from about 40 to 100 ms. |
+| A full disk only refuses | N7, U6 and a narrower S7 are open. Photos at full rate were not rerun for false evictions. |
+| A smaller retry policy | It has fewer rules, and more code. C++ exposes no request id. |
+| A new mechanism deletes the old one; `src/` shrinks; simpler failure detection | The partner commit stands beside the former path, which busy nodes take. `src/` grew by 24,900 lines, and admission and detection have more constants. |
+| Deterministic tests in 10 minutes | Lab tests still use real time. |
 
 ## Next
 
-1. F9, since it fails counters in the main job. Then the stalls, several loops per node, and reads from the nearest copy.
-2. Recovery: rebuild by files, backup and restore on every node, and growth.
-3. Applications and operators; the manual; the journal's pages of lessons.
+1. One run on 48 machines: the site's loss with readers' and writers' lookups, rebuild p99, restore rate, five service gaps, and PostgreSQL with a device per copy.
+2. Profile goodput on real processes. Make aggregates and compactions use `share_cpu()`.
+3. The manual, tried by a newcomer; the sanitizers; all planted bugs; the reproductions that need adapting.
+4. Before the release: `scripts/update-profile`, and archives of disk format 5 and its repository in `tests/upgrade/`.
 
 ## Leads
 
-- **The stalls.** Six nodes at 12,000 tx/s for 24 s stalled only in the first step after a jump of the rate (130 to 520 ms), on a disk and in memory alike. In one run on the benchmark machine,
-  p99 was 238 ms on its disk and 51 ms in memory, with unequal steal. We suspect device bytes: 63 KB for each 18 KB of log, from zero-filling and flushes. Profile-guided builds are untried.
+- With 6 to 8 cores stolen, PostgreSQL passed 6,400 tx/s, while Twinstore once failed at 1,300. A commit passes about ten loops, and waits for each.
+- Repair priorities order each source's copies only. `KeyspacesAreMirroredInTheOrderOfTheirRepairPriorities` failed on 2ff34eb, and passes since by another schedule. Sources could compare ranks in their heartbeats.
+- Thin margins: that test, the link cases of `SurgeTest`, `ReturningSiteDelaysFewCounters*` and `DelayTest.SlowDisksInBothSites*`.
+- The simulator's disks have no sizes in random seeds, so these barely reach postponed copies or automatic splits. Its restore model cannot detect restores of moments A, B, A.
+- Controllers' logs contain the prefixes of tokens and exports. Status can be healthy before a returned site has the open snapshots.
+- A verification pass that resumes can skip the second link of a shared value file. A catch-up counts inherited values twice in a volume's size. A split's child does not inherit a pending scrub verdict.
+- With about 256 keyspaces, a fourth run of an interrupted restore may exceed the map's list of restores.
+- Clients' TCP probes were not measured in a real overload, nor behind a load balancer that ignores half-closed connections.
 - A storage batch that both drops a generation and carries large cells would be mishandled. No caller builds one.
-- Trimming ignores epochs, so a copy with an unusable base might lose entries of its new lineage. Whether such a copy can acknowledge appends was not checked.
-- An observer's old acknowledgement might count after a forced recovery. That is from reading, and was not reproduced.
-- Old tables' file checksums are no longer verified before their migration; their block checksums are.
-- `DelayTest.SlowDisksInBothSites*`, `RebuildLoadTest` and `ReturningSiteDelaysFewCounters` have thin margins.
-- The rvalue overloads of `send` and `send_to_owner` no longer save a copy, and can go.
-- When all disks slowed to 700 ms one group after another, commit logs stayed on one copy for at least 20 s (one run, on a loaded machine). A disk on trial may never pass while all are slow.
-- A restore can forget a failed attempt, so a delayed duplicate of it may commit after the name is freed. `docs/api.md` states this.
+- When all disks slowed to 700 ms one group after another, commit logs stayed on one copy for at least 20 s (one run).
 - A token that may write a whole keyspace can abort another office's helper there, if that has the default outcome key.
 - For 27 hours after an upgrade, any unavailable volume can fail a helper.
-- The exactly-once model has no deletes, shared records, continuous backups or old outcomes.
-- A change of a proto rebuilds nearly everything, at about 50 core-minutes.
+- The rvalue overload of `Transport::send` no longer saves a copy, and can go. A change of a proto rebuilds nearly everything, at about 50 core-minutes.
