@@ -37,7 +37,7 @@ The linked files have the methods. Most are single runs on a shared machine. The
 | Rebuild with one slow machine, against the link | 1.5x | **1.5x** (1.25x equal nodes) | 1.3x | [One lab run](decisions/repair-moves.md) |
 | Restore, device bytes per byte and copy: text; images; random | 4.2; 1.05; 4.6 | 1.14; 1.05; **2.66** | 1.5 | [Performance](../docs/performance.md#backup-and-restore) |
 | Restore rate from 4 to 8 nodes, MB/s | 25 to 35 | **41 to 59** | Grows with the nodes | The same |
-| Bytes; owners per node after doubling the nodes | Some have none | Within 11%; 17% | 25% | [Growth](../docs/growth.md) |
+| Bytes; owners per node after doubling the nodes | Some have none | Within 11%; 17% | 25% | [One run](decisions/placement.md) |
 | Statewide count against PostgreSQL, 1; 4 million rows | 70x | 1 to 2x; **about 4x** | 3x | [Performance](../docs/performance.md) |
 | Device reads per present; absent key | 3.5; 1.2 | 1.00; 0.008 | 1.2; 0.1 | [Lookups](decisions/lookups.md) |
 | Device bytes per photo byte | 14.2 | 4.43, but 6.2 on 48 machines | 5 | [Staged values](decisions/staged-values.md) |
