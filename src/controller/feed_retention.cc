@@ -65,8 +65,9 @@ bool is_needed_by_feeds(const PlanContext& context, const wire::VolumeInfo& volu
   const auto must_give_up_copies = [&](DiskId disk) {
     return context.map.get_disk(disk).is_draining() || context.view.disks[disk].is_filling;
   };
-  if (is_commit_log(volume.id()) || stale.is_out_of_space() || must_give_up_copies(stale.disk()) ||
-      is_mismatched(volume, stale.disk()) ||
+  const wire::DiskInfo& row = context.map.get_disk(stale.disk());
+  if (is_commit_log(volume.id()) || stale.is_out_of_space() || is_fenced(row, row.uuid()) ||
+      must_give_up_copies(stale.disk()) || is_mismatched(volume, stale.disk()) ||
       get_last_full_epoch(get_next_row(context.map, context.view, stale.disk()), volume) == 0)
     return false;
   // A move needs a disk without a copy of the volume.

@@ -234,6 +234,19 @@ class ChangeFeedExpiryTest : public ScenarioTest {
     return std::ranges::count_if(get_volume().config().members(), &wire::Member::is_in_sync);
   }
 
+  // Returns the failed disks.
+  std::vector<DiskId> fail_every_member_after_write() {
+    write_after_token();
+    const std::vector<DiskId> originals{get_owner(), get_south_member()};
+    for (const DiskId disk : originals) {
+      get_cluster().get_disk(disk).fail();
+      EXPECT_TRUE(
+          wait_until([&] { return !is_member(disk) && count_in_sync_members() == 2 && is_activated(); }));
+      run_for(2s);
+    }
+    return originals;
+  }
+
   void rebuild_copy(DiskId disk) {
     cut_power({disk});
     ASSERT_TRUE(wait_until([&] { return !is_in_sync(disk); }));
@@ -424,14 +437,7 @@ TEST_F(ChangeFeedExpiryTest, ExpiresInAnotherHistoryWithTheSameEpochs) {
 
 // C87: no disk loses anything, but all members are new.
 TEST_F(ChangeFeedExpiryTest, SurvivesTheReplacementOfEveryMember) {
-  write_after_token();
-  const std::vector<DiskId> originals{get_owner(), get_south_member()};
-  for (const DiskId disk : originals) {
-    get_cluster().get_disk(disk).fail();
-    ASSERT_TRUE(
-        wait_until([&] { return !is_member(disk) && count_in_sync_members() == 2 && is_activated(); }));
-    run_for(2s);
-  }
+  const std::vector<DiskId> originals = fail_every_member_after_write();
   get_scenario().heal_cluster();
   ASSERT_TRUE(wait_for_full_redundancy());
   run_for(5s);
@@ -441,6 +447,18 @@ TEST_F(ChangeFeedExpiryTest, SurvivesTheReplacementOfEveryMember) {
   for (const PeerId peer : get_cluster().list_peers())
     get_cluster().get_machine(peer).set_wall_clock_skew(kMinFeedRetention);
   EXPECT_TRUE(wait_until([&] { return get_volume().stale().empty(); }));
+}
+
+TEST_F(ChangeFeedExpiryTest, KeepsNoCopyOnADiskThatAnOperatorReplaces) {
+  fail_every_member_after_write();
+  ASSERT_EQ(get_volume().stale_size(), 1);
+  v1::ReplaceDiskRequest request;
+  request.set_disk(get_cluster().get_map().get_disk(get_volume().stale(0).disk()).name());
+  ASSERT_TRUE(get_scenario().wait_for_call<v1::ChangeResponse>([&](auto done) {
+    reader_->call_admin<v1::ChangeResponse>("ReplaceDisk", request, {}, std::move(done));
+  }));
+  run_for(2s);
+  EXPECT_EQ(get_volume().stale_size(), 0);
 }
 
 TEST_F(ChangeFeedExpiryTest, ExpiresOnceEveryCopyLacksTheEntries) {
