@@ -45,7 +45,16 @@ The linked files have the methods. Most are single runs on a shared machine. The
 
 ## Checks
 
-CHECKS
+| Check | Code | Result |
+|---|---|---|
+| [Independent history check](measurements/promise-check-2ff34ebd.md) | 2ff34eb, ce868c4 | 417,000 commits and 5,900 splits. No loss. One wrong answer, C88 below. |
+| Independent reading of backup and restore | | **Three wrong answers in the new restore,** and five other bugs. All are fixed with tests. |
+| Independent reading of transactions and clients | | **One wrong answer (C88):** a repeated transaction function returned an unvalidated value. Fixed. |
+| Independent readings of splits, and of linked value files | | No loss in a live copy. **One loss in the quarantine,** and four faults of availability. All are fixed with tests. |
+| Second reading of seed 7014065 | | The checker was wrong, and so was the product: restores to a moment could **drop an add (B65)**. Fixed. |
+| [Review of the changed tests](measurements/changed-tests-since-4459974.md) | e45e240 | Five had become weaker and are repaired. Two remain weaker, with reasons. Later, unreviewed: S7's script went back to the known issues, after it failed once in CI. |
+| 4,000 new seeds, from 9,100,000 | ce868c4 | Ten showed the resumed restore's bug, and one an error of the checker. All pass now. |
+SEEDS
 
 The sanitizers, real Amazon S3 and the systemd steps were not run. `make test` runs etcd 3.4 only. Most new planted bugs were checked by hand-built mutants, not by a full run of `sim/plant_bugs.py`.
 
