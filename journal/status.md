@@ -54,7 +54,7 @@ The linked files have the methods. Most are single runs on a shared machine. The
 | Second reading of seed 7014065 | | The checker was wrong, and so was the product: restores to a moment could **drop an add (B65)**. Fixed. |
 | [Review of the changed tests](measurements/changed-tests-since-4459974.md) | e45e240 | Five had become weaker and are repaired. Two remain weaker, with reasons. Later, unreviewed: S7's script went back to the known issues, after it failed once in CI. |
 | 4,000 new seeds, from 9,100,000 | ce868c4 | Ten showed the resumed restore's bug, and one an error of the checker. All pass now. |
-SEEDS
+| 12,000 new seeds, from 9,200,000 | 9357d4e | **Three fail (U17), and are not fixed.** Copies had not converged 20 s after the last blackout. With a longer timeout, which was not kept, they agree 1 to 6 s later. |
 
 The sanitizers, real Amazon S3 and the systemd steps were not run. `make test` runs etcd 3.4 only. Most new planted bugs were checked by hand-built mutants, not by a full run of `sim/plant_bugs.py`.
 
@@ -62,6 +62,7 @@ The sanitizers, real Amazon S3 and the systemd steps were not run. `make test` r
 
 | Gate | State |
 |---|---|
+| 20,000 seeds pass | U17. The simulated store should probably share consecutive snapshots, as the real one does; that cause was traced in seed 9400056 only. |
 | 1.8 times PostgreSQL, 600 us | The benchmark's 24 disk directories share one device, which [stalls](decisions/commit-stalls.md) under 25 to 30 KB per transaction. In memory the loops are the limit, with a flat profile. A comparison with a device per copy is not made. |
 | Flat goodput on real processes (U9) | Handshakes are suspected; it was not profiled. |
 | Four nodes a site, 20,000 connections | No request fails, but p99 is 0.5 s during the return, on 10 shared cores. |
