@@ -48,6 +48,7 @@ The linked files have the methods. Most are single runs on a shared machine. The
 | Check | Code | Result |
 |---|---|---|
 | [Independent history check](measurements/promise-check-2ff34ebd.md) | 2ff34eb, ce868c4 | 417,000 commits and 5,900 splits. No loss. One wrong answer, C88 below. |
+| The same history check, with a new seed | 8c0384a | 14 scenarios, no violation. Only the reclaimer's rule for an empty predecessor changed afterwards. |
 | Independent reading of backup and restore | | **Three wrong answers in the new restore,** and five other bugs. All are fixed with tests. |
 | Independent reading of transactions and clients | | **One wrong answer (C88):** a repeated transaction function returned an unvalidated value. Fixed. |
 | Independent readings of splits, and of linked value files | | No loss in a live copy. **One loss in the quarantine,** and four faults of availability. All are fixed with tests. |

@@ -66,3 +66,8 @@ And the garbage of a discarded attempt has the same file names as the next one, 
 The log trims by index alone. A copy whose base had left the lineage acknowledged entries at lower indexes, and its disk trimmed them as applied. `C14EntriesBelowADivergedBaseAreNotTrimmed` reproduced that on a real store.
 It needs an earlier loss of history, and a log beyond its retention during the rebuild. Such a copy now lowers its trim index to 0, durably, before it stores an entry.
 An epoch in the generation's state was rejected: the old formats have none, and the store trims before any replica is loaded.
+
+## An empty previous generation stopped the reclaimer
+
+The reclaimer skips a generation while its predecessor exists, because it may still inherit that one's values. A migrated disk can keep an empty predecessor, so its large values were then never freed.
+`MigrationTest.FinishesOnAFullDisk*` for format 2 failed once in CI, and did not finish in 35 s in 39 of 48 concurrent runs. The reclaimer now skips only if the predecessor has value files, and all 48 finish.

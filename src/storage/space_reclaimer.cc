@@ -88,9 +88,11 @@ Result<> SpaceReclaimer::find_value_garbage(CellSpace space) {
   ValueCatalog& values = database_.get_values();
   const auto scanned_files = database_.run_between_writes([&]() -> std::optional<ValueFileSizes> {
     // Until it has replaced the previous generation, it may inherit any value in the files that they share.
+    // A migrated disk may keep an empty previous generation, which shares nothing.
     const GenerationSet& generations = database_.get_generations();
-    if (generations.find_generation(space) &&
-        generations.find_generation({space.volume, space.generation - 1}))
+    const CellSpace previous{space.volume, space.generation - 1};
+    if (generations.find_generation(space) && generations.find_generation(previous) &&
+        values.has_values(previous))
       return std::nullopt;
     return values.begin_index_scan(space);
   });
