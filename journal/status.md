@@ -1,7 +1,7 @@
 # Status
 
 Model-written. The version is 0.3.0-dev; nothing has been released since 160e5a6. [known-issues.md](../docs/known-issues.md) lists the open bugs, and [lessons/](README.md) what they taught.
-No known bug loses an acknowledged write or gives a wrong answer. **The speed goals are missed,** except that a rebuild fills the link.
+No known bug gives a wrong answer, or loses a write that one of its two disk groups still has. One machine can hold both groups (M1; found by reading). **The speed goals are missed,** except that a rebuild fills the link.
 
 ## Done since 160e5a6
 
@@ -48,12 +48,12 @@ The linked files have the methods. Most are single runs on a shared machine. The
 | Check | Code | Result |
 |---|---|---|
 | [Independent history check](measurements/promise-check-2ff34ebd.md) | 2ff34eb, ce868c4 | 417,000 commits and 5,900 splits. No loss. One wrong answer, C88 below. |
-| The same history check, with a new seed | 8c0384a | 14 scenarios, no violation. Only the reclaimer's rule for an empty predecessor changed afterwards. |
+| The same history check, with a new seed | 8c0384a, 45fd17f | 14 scenarios each, no violation. `src/` has not changed since. |
 | Independent reading of backup and restore | | **Three wrong answers in the new restore,** and five other bugs. All are fixed with tests. |
 | Independent reading of transactions and clients | | **One wrong answer (C88):** a repeated transaction function returned an unvalidated value. Fixed. |
 | Independent readings of splits, and of linked value files | | No loss in a live copy. **One loss in the quarantine,** and four faults of availability. All are fixed with tests. |
 | Second reading of seed 7014065 | | The checker was wrong, and so was the product: restores to a moment could **drop an add (B65)**. Fixed. |
-| [Review of the changed tests](measurements/changed-tests-since-4459974.md) | e45e240 | Five had become weaker and are repaired. Two remain weaker, with reasons. Later, unreviewed: S7's script went back to the known issues, after it failed once in CI. |
+| [Review of the changed tests](measurements/changed-tests-since-4459974.md) | e45e240 | Five had become weaker and are repaired. Two remain weaker, with reasons. A second reader covered the rest through 45fd17f, with the last product fixes, and rejected moving S7's script out of `make test`. It is back, and **failed one of seven runs** for an unknown reason. |
 | 4,000 new seeds, from 9,100,000 | ce868c4 | Ten showed the resumed restore's bug, and one an error of the checker. All pass now. |
 | 12,000 new seeds, from 9,200,000 | 9357d4e | **Three fail (U17), and are not fixed.** Copies had not converged 20 s after the last blackout. With a longer timeout, which was not kept, they agree 1 to 6 s later. |
 
@@ -73,6 +73,7 @@ The sanitizers, real Amazon S3 and the systemd steps were not run. `make test` r
 | A full disk only refuses | N7, U6 and a narrower S7 are open. Photos at full rate were not rerun for false evictions. |
 | A smaller retry policy | It has fewer rules, and more code. C++ exposes no request id. |
 | A new mechanism deletes the old one; `src/` shrinks; simpler failure detection | The partner commit stands beside the former path, which busy nodes take. `src/` grew by 24,900 lines, and admission and detection have more constants. |
+| Each change's own gain | Measured only together: a snapshot's read-ahead and overlap, the restore's three changes that remove writes, and the partner commit with two other changes. |
 | Deterministic tests in 10 minutes | Lab tests still use real time. |
 
 ## Next
@@ -86,7 +87,8 @@ The sanitizers, real Amazon S3 and the systemd steps were not run. `make test` r
 
 - With 6 to 8 cores stolen, PostgreSQL passed 6,400 tx/s, while Twinstore once failed at 1,300. A commit passes about ten loops, and waits for each.
 - Repair priorities order each source's copies only. `KeyspacesAreMirroredInTheOrderOfTheirRepairPriorities` failed on 2ff34eb, and passes since by another schedule. Sources could compare ranks in their heartbeats.
-- Thin margins: that test, the link cases of `SurgeTest`, `ReturningSiteDelaysFewCounters*` and `DelayTest.SlowDisksInBothSites*`.
+- The reclaimer's rule for an empty predecessor has no deterministic test.
+- Thin margins: `syncing_disk_stops_all_writes`, the test of repair priorities, the link cases of `SurgeTest`, `ReturningSiteDelaysFewCounters*` and `DelayTest.SlowDisksInBothSites*`.
 - The simulator's disks have no sizes in random seeds, so these barely reach postponed copies or automatic splits. Its restore model cannot detect restores of moments A, B, A.
 - Controllers' logs contain the prefixes of tokens and exports. Status can be healthy before a returned site has the open snapshots.
 - A verification pass that resumes can skip the second link of a shared value file. A catch-up counts inherited values twice in a volume's size. A split's child does not inherit a pending scrub verdict.
