@@ -101,3 +101,28 @@ The model does not cover a rollback of the cluster, the scans of a base, S3's HT
   An operator copies it: an automatic fallback would turn one wrong reply into an older state.
 - No design can tell a store that consistently shows an earlier state from an older backup, without a second store.
 - If the store hides intact segments at a start, and the feed then expires before it has repeated them, their moments are not listed, although the objects remain.
+
+## The follower's checks and its retention rule
+
+This describes release 0.3.0. It stood in `docs/continuous-backup.md`, which keeps only what an operator acts on.
+
+| Check | When |
+|---|---|
+| It reads an object back. | After each write |
+| It lists the newest base and the segments since, and confirms a missing object by reading it. | Every 5 s, plus 1 ms for each object |
+| It reads and authenticates a base's chunks, or the segments up to the next base. A restart continues where it was. | After a pause of 5 s, plus 1 s for each of those objects |
+
+The retention period ends at the newest restorable moment, or at the follower's time if that is earlier. A base is deleted, with its segments, once a later base covers the start of that period.
+
+Before that, the follower reads two things in full: the later base, and a base with its segments that restores the end of the period. If either is damaged, nothing is deleted until others qualify.
+This also works in a full directory, so a shorter `--retention-days` frees one.
+
+A base omits each value of 8 KiB or more that an earlier base has under the same key. The follower compares the bytes, so it reads the shared values instead of writing them again.
+A partition refers to one earlier partition, whose chunks stay until the last base that refers to them has expired.
+
+A partition is copied in full again once those chunks are `--share-days` old, once the added and removed values reach half of their size, or after damage to any base. That costs:
+
+- A damaged shared chunk affects every base that refers to it, so an earlier base may be no help. A new base that meets one counts as damaged, and a full copy follows it.
+- A deleted record can stay in the store for `--share-days` beyond the retention and the base interval.
+
+It keeps the job's keys in memory, and commits 200 records at a time, with reserved ids of the form `undo:HASH:VERSION:VERSION:PREFIX`.

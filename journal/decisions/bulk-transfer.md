@@ -84,7 +84,7 @@ On a lab link of 200 Mb/s with 2 ms of jitter, nodes paused 10% of the time, and
 
 ## On 48 machines
 
-[docs/rebuild.md](../../docs/rebuild.md#measurements) has the table. Its photo and outage rows are of `7364fb4`, before the window and the 3 ms cap, and include the two evictions above. The JSON rows have both changes.
+[The last section](#measurements-before-release-030) has the table. Its photo and outage rows are of `7364fb4`, before the window and the 3 ms cap, and include the two evictions above. The JSON rows have both changes.
 A 10 s outage took 4.2 s on the slice, from 26 s. The 40 s link cut and the cut with a power loss were not repeated on the new code.
 
 ## What is left
@@ -126,3 +126,68 @@ Slightly larger outcomes made a simulated repair across a 1 MB/s link report sil
 reached about twice the link's capacity, and the window grew with it. The rate now stops rising while every acknowledgement of an interval takes longer than the window. With 185 to 215 records, 2 of 31 variants of
 `RepairOfVolumesAndCommitLogsDoesNotEvictAcrossASlowLink` failed before, and none after. A first form compared the delay with the long-term minimum round trip, and so starved repairs after a change of route
 (`LongerRouteIsNotLoad`). It was measured only in the simulator.
+
+## Measurements before release 0.3.0
+
+These figures and commands stood in `docs/rebuild.md` until 5786da36.
+
+48 nodes with 12 disk directories each, 4,096 volumes, two copies per site and default pacing. The link has 10 Gb/s and a 4 ms round trip. The load is 2,000 counter transactions and
+2,000 lookups a second. Each node is a shared virtual machine with 4 AMD EPYC cores and one device, whose speed varies by up to a factor of 2. The network's tunnels run on those cores.
+Each row is one run. No counter transaction failed during a repair, and the checked histories (the empty sites and the group of photos) had no anomaly.
+
+| Repair | Full redundancy | Plain TCP into synced files | Counter p99 in each 30 s | Healthy p99 |
+|---|---|---|---|---|
+| Empty site, 101 GB of photos | 98.5 s; the link carries 1,230 MB/s | 78 s (1.26x) | 169, 193, 219 ms | 107 ms |
+| The same, with one slow machine | 118 s; both sites hold everything after 88 s | | 330, 636, 689, 449 ms | 250 ms |
+| Empty site, 32 GB of JSON records that compress 3:1 | 31 s | 25 s (1.3x) | 383 ms | 102 ms |
+| One of four disk groups, 50 GB of photos | 39 s, at 1,300 MB/s | 1,465 MB/s inside the site (89%) | 415 ms | 65 ms |
+| The same, 16 GB of JSON records | 11 s | | 255 ms | 124 ms |
+| Outage of 10 s | 4.7 s | | 290 ms | 116 ms |
+
+For the photos, the estimate was within 25% of the time left from the first tenth until 45 s before the end. It was 3 to 12 s too low. With the slow machine it was about 33 s too low.
+
+At these rates 30 TB take **6.8 hours** if they do not compress and no machine is slow; exactly 10 Gb/s would allow 6.7. Compressible records took as long per byte, because the targets' CPUs were the limit.
+A disk group's 15 TB take about 3.2 hours. These are extrapolations from a three-hundredth of the data.
+
+Those runs lacked the link's window, the overlap of steps, the pauses for busy CPUs and the moves off slow targets. With the window alone, on one machine, 8 nodes, 200 Mb/s and 1,000 tx/s, counter p99 is 25 ms against 17 ms (1.49x), and the rebuild uses 94% of the spare capacity:
+`drill rebuild-storm --scenario constant-link --data-mb 400 --phase-duration 10 --rate 1000 --disk-mode modelled --copies-per-site 1`, one run.
+
+These are from one shared machine. The links lead to the methods.
+
+| Measure | Result |
+|---|---|
+| [A volume of 1 GB](snapshot-differences.md) of JSON records, from the wipe to full redundancy | 7 to 13 s without the bursts |
+| [Link bytes](snapshot-differences.md) after a trimmed log, with 1% changed | 1.4% of a full copy for random records, 2.7% for JSON, and 0.7% for photos |
+| [One of four targets](repair-moves.md) at under half of its share of the link | 1.25 times as long as with equal targets |
+| [Counter p99](repair-latency.md) against healthy, inside a site whose CPUs are the limit | 1.35x, against 4.0x without the bursts. A second run, on a busier machine, had 16x. |
+| The same across the link, in the simulator | 1.19x |
+
+### Misses
+
+- **Counter p99 within 1.25x is shown only in the simulator.** The bursts and the present window have not run on separate machines.
+- **Where CPUs are the limit, the bursts lengthen a repair** up to three times.
+- A source reads photos in the order of their keys, so a hard disk seeks for each.
+- **Compressible records do not reach twice the link's rate.** Four cores ingest at most 170 MB/s of them beside the load, for both copies together.
+- A slow machine keeps about two of its pending copies, and is still the source for its site's second copies.
+- **A rebuild can cause false evictions.** Both rebuilds of photos had some, of nodes or disks that then rejoined.
+- Many sources that rebuild a single node are limited only by TCP and its 16 fetches. That has not been measured.
+
+### Repeating them
+
+[bench/machines](../../bench/machines) has the scripts. Every machine needs `twinstore`, `twinstore-lab`, those scripts and the cluster directory.
+
+```sh
+create_cluster.py --north HOST... --south HOST... --controllers HOST HOST HOST HOST HOST --output cluster \
+  --setting 'storage.cache_mib = 4096' --setting 'storage.write_buffer_mib = 2048' --setting 'storage.log_retention_mib = 128'
+process start /srv/bench north-01 cluster                  # on each machine, with the names of its processes
+twinstore-lab fill --config cluster/client.json --kind photos --megabytes 2084 --threads 1 --concurrency 4   # on each node
+
+# These two at the same time, on each North node and on the generator:
+sleep 45; process wipe /srv/bench north-01; sleep 8; process start /srv/bench north-01 cluster
+measure_repair.py --config cluster/client.json --fault-s 44 --repair-s 53 --threads 6
+
+raw_link.py receive 9000 /srv/bench/raw                    # the control, on each North node
+raw_link.py send NORTH_HOST 9000 10                        # and on its South counterpart
+```
+
+`process kill` causes an outage, and `process fail` the loss of a node's disks.

@@ -71,3 +71,19 @@ its own file's lease, so until the former duration is dropped, a restarted node 
 ## What stays in the files
 
 Cache, buffers, capacity, log retention and disk mode describe a machine. `copies_per_site` is shown but fixed: nothing tests a change of it.
+
+## While a change spreads
+
+This describes release 0.3.0. It stood in `docs/settings.md`, which keeps only what an operator acts on.
+
+A change of the timing evicts no node, and no mixture of old and new values gives a stale read.
+
+| Setting | Rule |
+|---|---|
+| Heartbeat interval, suspicion timeout | For one suspicion timeout, each process keeps the shorter interval and the longer timeout of the two. |
+| Lease | Each grant states its duration, and a new owner waits for the grants that were really made. |
+| Lease, after a restart | A node has forgotten its grants, so it assumes the longest duration that may still run. After you shorten the lease, that is the former duration until a minute after every node has the change. A node that stays down prolongs this until you [remove](../../docs/maintenance.md) it. |
+
+A cluster from a release without these settings takes them from the files at its first start, and records the event `SETTINGS_ADOPTED`. It waits until every
+node has reported, or until half of them have and no disk has come up for 10 s; meanwhile each process follows its own file. Where the
+files differ, it takes the longest timing, the highest rate, the shortest scrub interval, `window` over `off`, `fixed-rate` over `delay` over `off`, and `required` if any node has a read log.

@@ -143,3 +143,42 @@ with the two absent ones, which `RolledBackWitnessDoesNotResumeWithTheFormerWinn
 
 The cost: during a site's outage a restarted controller stops failover and repair until it is confirmed, and so does a blackout from which only one site returns.
 This gives up the first of C10's two constraints for the second.
+
+## The rules and limits in detail
+
+This describes release 0.3.0. It stood in `docs/controllers.md`, which keeps only what an operator acts on.
+
+A restarted member may have an empty disk, or one restored from an old image.
+
+**While a quorum is alive**, the others first commit an entry without the member, so that nothing depends on what it remembers. Then:
+
+| The member | Result |
+|---|---|
+| Holds every entry that it acknowledged to the current leader, as after any crash | It restarts on its own data, in the leader's term. The membership does not change. |
+| Is empty, lacks such an entry, missed a change of the voters, or its etcd exits by itself on free ports and with 64 MB of free space | The quorum removes it and adds an empty member. This takes a few seconds, or about 30 if some members cannot be reached. The old data stays in `etcd.retired` in the data directory until the next replacement. |
+
+If a site fails before the member has started, the rules below apply. If the member was to be replaced, there is no quorum until that site returns or you run `controller recover`.
+When you restart controllers in turn, wait until each is a `follower` again.
+
+**With no quorum**, members resume on their own data if one of these holds:
+
+- One more than a quorum (four of five, or five of seven) are reachable, directly or through a witness, and hold data.
+- A quorum holds data, and only their etcd processes restarted, not their controllers. Data that was restored meanwhile counts as a restart.
+- A quorum holds data, and you confirm the restart.
+
+Only enough members for a quorum resume, those with the latest logs first, in a Raft term that no reachable member has seen. That quorum then starts the
+others. If they form no quorum in 10 s, more resume, or one that is behind yields to the next. A member also waits if its vote could elect a leader that lacks entries of a running member.
+
+While a controller gets or gives up its vote, the rules must hold both with and without it. They tolerate one rolled-back member.
+If more are rolled back, nodes refuse the older map, and status reports [`MAP_CONFLICT`](../../docs/runbooks.md).
+
+| Limit | Value |
+|---|---|
+| One map update, compressed | 8 MiB; 4,096 volumes take about 130 KB |
+| etcd heartbeat, election timeout | 50 ms, 500 to 1,000 ms |
+| Controllers | 7, and 1,000 in the cluster's lifetime |
+| etcd history | Discarded whenever the map is compacted, and after 10 minutes |
+| etcd database | Defragmented when it has 32 MiB and more than half is free, and after a `NOSPACE` alarm |
+| Hung member | Killed after 15 s in which it answered nothing, or served no read while the others had a quorum |
+| Slow disk | A member whose syncs keep taking over 500 ms votes too late, so status counts it as not voting |
+| `etcd.log` | Rotated at 8 MiB; one older file is kept |

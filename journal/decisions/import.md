@@ -66,3 +66,16 @@ The priority of these commands protects counters from refusal, not from delay. W
 | Beside | Nothing | `create --partitions 1` | `create` | `import`, which then takes 22 to 26 s |
 |---|---|---|---|---|
 | Counter p99 of each run | 6 and 13 ms | 19 and 33 ms | 54 and 43 ms | 128, 128 and 142 ms |
+
+## Batches and repeated keys
+
+This describes release 0.3.0. It stood in `docs/cli.md`, which keeps only what an operator acts on.
+
+`import` reads its file twice. The first pass checks every row; a bad row, or one that the token may not write, is named by its line, and nothing is written.
+A file that is modified meanwhile is an error, with exit code 3 once the second pass has begun.
+That pass commits batches of one volume, of up to 500 rows and 512 KiB or one larger row. It sends as many at a time as the link's rate allows, at most 64,
+so the link need only carry one batch within the timeout. It waits while the cluster is busy. A
+[full disk](../../docs/disks.md) stops it with exit code 3 and the disk's name. Each batch is atomic, and the whole import is not. A row is compared with the stored record:
+
+Of several rows with one key, the first wins; with `--overwrite`, only the last is written, and the others count as unchanged.
+Finding them takes 8 bytes of memory per row, plus the repeated keys, and another pass if there are any.

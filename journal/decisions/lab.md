@@ -42,3 +42,54 @@ At 200 Mb/s one connection's goodput was 188.1 Mb/s; the header model predicts 1
 - **A handshake storm in the client.** Short drills on an overloaded machine lost all throughput for 12 to 19 s, with requests that
   were never sent. `HttpClient` dialed one connection per waiting request and aborted its handshake at the request's timeout. Handshakes
   are now bounded per origin and outlive requests.
+
+## What the link emulates, and the parameters of the drills
+
+This describes release 0.3.0. It stood in `docs/lab.md`, which keeps only what an operator acts on.
+
+- Each direction is one FIFO queue shared by all connections, so a rebuild delays live writes. The rate counts 90 bytes
+  of headers for each 1,448-byte segment.
+- A full buffer stops the senders, which then take turns by segment. Nothing is dropped, so TCP's congestion control is not exercised.
+- Jitter is an exponential extra delay. A lost segment holds up its connection for a round trip, and for 200 ms more if no segment follows it. Each connection stays in order.
+- A cut holds bytes, closes and new connections until it heals. A one-way cut lets established connections carry on in the
+  other direction. A `connect` across a cut succeeds and then hears nothing.
+- The byte counters are totals per direction, since the traffic is encrypted.
+
+Every option of `up` also applies. Each report states its scale: link rate = 10 Gb/s x data scale x time compression,
+where data scale = preloaded bytes / 30 TB. `--data-mb 3000 --link-mbit 200` is data scale 1/10,000 at compression 200.
+
+Four nodes a site carry 2,000 tx/s, 20,000 Zipf lookups a second and 10 MB/s of photos on 20,000 connections. North is killed, and returns with `old-disks` or `empty-disks`.
+p99 must stay under 250 ms for transactions and 100 ms for lookups, in the whole run and in each phase but `failover`. The drill needs a limit of 41,000 open files (`ulimit -Hn`).
+The handshakes of the failback can saturate the default four generator threads, and raise p99. Use `--workload-threads 7`, with as many cores outside `--cpus`.
+
+Modelled disks, 20 MB and 570 tx/s, which is 170% of the registry's peak load per node. Each scenario degrades North or the link for 10 s plus `--duration` (30 s), and then heals it.
+In each, 99.9% of the counter transactions must succeed from 10 s after the fault and while North returns, and status must name the cause unless every volume has its copies.
+
+| Scenarios | Fault |
+|---|---|
+| `latency-10ms` to `latency-1000ms` | Added to each operation of North's disks. |
+| `throughput-800` to `throughput-10` | Limits North's disks to that percentage of the rate at which records are written to them. |
+| `failed-25` to `failed-100` | That percentage of North's disks fail. |
+| `link-300` to `link-0` | Limits the link to that percentage of its measured load. |
+
+Modelled disks and a scrub interval of 30 s. The drill samples the status every 20 ms and checks each copy count against its own fault
+log: a failure must show within 1 s, and corruption within one scrub interval. A disk is made idle by pausing the load for 4 s.
+Each site needs two disks more than its copies, in enough groups. `--correctness-only` skips the time limits, the webhook and the order of repair.
+
+| Scenario | Fault |
+|---|---|
+| `three-disks` | An idle disk fails, a second is corrupted, and a third fails; they share volumes. A volume on its last copy must be critical and reach a webhook. With two copies per site the failures overlap, and every last copy must be repaired before half of the other degraded volumes. With one, each failure waits for full redundancy. |
+| `unread-corruption` | An idle disk is corrupted, so only scrubbing can find it. |
+
+These drills test [admission control](../../docs/admission.md). `overload`, `deferred-work`, `surge` and `retry-storm` first measure capacity in a closed loop, on a separate cluster without admission
+control, and set their rates from it. They use 2 nodes per site with 2 modelled disks each. A node is pinned to one CPU; in
+`retry-storm` two nodes share it, and in `surge` four, so that the generator has the rest. Scenario `disk` also limits each disk to `--disk-mb-s` (12).
+Their promises about speed need 8 quiet cores.
+
+| `twinstore-lab drill` | What it does |
+|---|---|
+| `overload` | Normal load is 70% of one site's capacity. North is lost, and load rises to 170% of that: counters 0.6 of capacity, batch 0.3, reports 0.3. North returns empty after 20 s, or 90 s in scenario `disk`. |
+| `deferred-work` | The same load, then an idle site, and then a light load under which the rebuild and all other work must complete. |
+| `surge` | Offers 2 and 5 times capacity in counters. Goodput must be 90% of capacity from the start, and under 0.1% of transactions may end without a result or a busy reply. |
+| `retry-storm` | Offers 3 times capacity in counters: from well-behaved clients (`surge`), from clients that ignore `Retry-After` and reconnect for each attempt, each office from its own address (`storm`), and from one such office beside normal load (`flood`). With `--shared-address`, all clients dial from one address. |
+| `report-totals` | Checks that reports on 1,000 accounts balance and are as fresh as they say, under transfers. `failover` loses North in the middle of a scan. `lagging-copy` cuts it off for 320 s. |

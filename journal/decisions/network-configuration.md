@@ -28,3 +28,11 @@ Each dial resolved its host within the dial's timeout of 1 s, on one thread per 
   and with `RES_OPTIONS=timeout:1` in 0.1, 1.1 and 1.1 s (six clusters at once on one machine).
   Peer URLs with cached IP addresses would fail its certificate check, and a proxy in the
   supervisor would tie the member's liveness to that process; neither was built. Its established streams need no lookup.
+
+## Resolution in detail
+
+This describes release 0.3.0. It stood in `docs/deployment.md`, which keeps only what an operator acts on.
+
+A process listens on every address of its name that the machine has. It resolves its peers' names at start, refreshes them in the background when it dials,
+and keeps the last answers in the file `hosts` in its directory, so failover, rebuild and a restart work without DNS. etcd dials names through a proxy
+in its controller, which uses the same file. The first start and the replacement of an etcd member may still need a name server.

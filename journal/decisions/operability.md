@@ -55,7 +55,7 @@ The eight cores of these later runs were oversubscribed several times, so they s
 | Check | Result |
 |---|---|
 | `follow_runbooks.py`, three clusters at a time on an 8-core VM | 17 of 17 passed. `DestroyedCopiesTest` took 190 s, against 28 s in a rehearsal on b5c46df. Nine more runs of it took 31 to 99 s, and every step over 20 s was a backup or restore of 50 MB, which yields to counters. The rehearsal passed 16: the controller test listed the disks of a killed node before its last report had expired, and now waits for that. |
-| `drill maintenance` at 500 tx/s on that VM, 0.8% steal | No transaction or lookup failed in `rolling-restart` (33,555), `site-drain` (28,535) or `hardware-changes` (17,550), with six nodes. The longest gap was 0.05 s. `ownership-moves` [misses its target](../../docs/maintenance.md#service-gaps). |
+| `drill maintenance` at 500 tx/s on that VM, 0.8% steal | No transaction or lookup failed in `rolling-restart` (33,555), `site-drain` (28,535) or `hardware-changes` (17,550), with six nodes. The longest gap was 0.05 s. `ownership-moves` [misses its target](../../docs/maintenance.md#restart-a-node). |
 | `rolling-restart` with 55% of each core taken | In bursts of 40 ms none of 36,222 failed. **In bursts of 100 ms, 209 of 38,645 were refused**; [maintenance.md](maintenance.md#restarting-a-node) has the cause. |
 | `make package` in a clone on the fresh Debian 12 root, then `apt install` with the checkout hidden | With the commands of `deployment.md`, `cli.md` and `backup.md` on `single-machine.toml`: healthy in 2 s, 20,000 rows imported, a write with North killed, North back and healthy in 2 s, a backup verified, a deleted record restored, and exports that differ only by the later write. Removal kept the data. |
 

@@ -81,3 +81,25 @@ so the tasks of each keyspace, also an empty one, search the chunks for its firs
 
 On four nodes the rate is near the former one. A volume has one batch in flight, so that its keys arrive in order, and a keyspace with few volumes is bound by that latency.
 Ingesting files would avoid both this and the second write of records that do not compress.
+
+## Tasks and passes in detail
+
+This describes release 0.3.0. It stood in `docs/backup.md`, which keeps only what an operator acts on.
+
+| Question | Answer |
+|---|---|
+| Where can a node be made to read or write? | Only under its own list, and only at the endpoint in its own variables. It refuses a location whose path leaves the list through a symbolic link, but follows links inside a backup. |
+| Who can make it? | A backup token can have it write a base. Only an admin token can have it restore. The task calls the cluster with that token. |
+| Which secrets travel? | The key and the token, over TLS, and only to nodes that accept the location. They stay in memory until the task ends. The store's credentials never travel. |
+| A node fails, or cannot see the backup | Its task continues on another: a base after its last chunk, a restore within 5 s of where it was. If no node can run it, the command does. |
+| The command is killed | The nodes stop their tasks within 15 s. Run it again. |
+| What does a node spend? | Up to 8 tasks of about 200 MB, on threads of low priority. Admission control treats their requests as the command's. |
+
+The command still does these alone: the outcomes, sorting the changes since a base, `--into`, a prefix with a tag, the comparison of `--existing keep`, and backup formats 2 and 3.
+
+`--partitions` scans run in parallel, each over its own share of the volumes and through its own node. The default is 8, or up to 64 so that each node that writes the location has one.
+A snapshot of keyspaces that were split has at most their initial volume count. A restore has as many tasks for each keyspace. `--partitions 1` disturbs the counters least. `--home-site` keeps them in one site. Each takes up to about 100 MB of memory, in `verify` too.
+
+The first pass reads everything that the restore needs and compares it with the cluster, and `--dry-run` ends there. The second writes the differences at `batch`
+priority, as a [bulk load](../../docs/architecture.md). Restored records get new, higher versions, and epochs do not change.
+It writes least if each keyspace has the backup's volume count or a multiple of it, because each volume then receives its keys in order. A volume that waits for a [split](../../docs/growth.md) is written through the commit logs.

@@ -60,3 +60,18 @@ The lab script (disks of 200 MiB, 77% full, 24 Mb/s) ran once with each of the f
 - A site's trial can end between two copies, since it waits only for syncing members.
 - At 1 MB/s and values of 6,000 bytes, the first version still filled a simulated disk. Untrimmed logs alone moved the intact site's disks by 12% there.
 - The random seeds give their disks no sizes, so they reach only the rule of one returning member per site. `RebuildSpaceTest.Q2_*` cover the rest, and fail without the fix.
+
+## The thresholds
+
+This describes release 0.3.0. It stood in `docs/disks.md`, which keeps only what an operator acts on.
+
+A former full copy keeps every new entry until it has closed its gap, and may need a snapshot beside its old records. A disk that lacks room for that catches up one copy at a time, and postpones the others.
+
+| With a second copy of the volume, the disk would be | The returning copy |
+|---|---|
+| At or below 85% | Joins at once. |
+| Over 85% | Joins when no other copy is syncing on the disk. Small volumes share that slot, up to 1% of the disk. |
+| Over 90% | Leaves the write set again, unless it has the disk's largest unfinished snapshot. |
+
+A postponed copy is stale: it keeps its records, its entries and its partial snapshot, and no other disk replaces it. While a site's copies of a volume are all postponed, its writes are acknowledged as `TWO_DISK_GROUPS`, as during the outage.
+Postponed copies resume in order of their partial snapshots' size, whatever their repair priority, and the [estimate](../../docs/rebuild.md) omits them. If a volume has no full copies in two disk groups, its returning copies are never postponed.

@@ -68,3 +68,22 @@ Reading for this found a second loss: an unfinished snapshot of a commit log is 
 
 A joining member's stream starts after the owner's commit index, so the epoch-start entry holds the applied records at that index, about 25 bytes per commit log. A snapshot has its own checkpoint.
 A snapshot that lies beyond a second gap is left for that gap. The vote's epoch remains the rule for a copy that received the entries before an epoch start and not the start itself.
+
+## `controller recover` in detail
+
+This describes release 0.3.0. It stood in `docs/controllers.md`, which keeps only what an operator acts on.
+
+The controller reads the map from a copy of its member's data, or from a running node if that has a later one or the data is
+damaged. It then creates a new etcd cluster, of a new *generation*, and shows `recovering`. The other
+survivors join, and a pin ends. Until a third controller has joined, the quorum needs both of the site's controllers.
+Map revisions and volume epochs jump to 16 digits, so that none of the lost controllers' is used again.
+
+Each node keeps a *map outline* in its `state` file and on each of its disks: the cluster's nodes, disks, keyspaces, tokens, restores, scrub verdicts and the periods that `accept-loss` stated,
+which unacknowledged commits must be discarded, and which disks were replaced or declared lost. A node that returns while the volumes wait restores what
+the recovered map lacks (event `LOST_CHANGES_RECOVERED`), and the volumes then wait for the added and replaced disks too. `keyspace add`, `node add` and
+`disk add` are refused during the wait. Other changes, such as drains, removals and changes of the controllers, have to be repeated.
+The event names the tokens that it revokes. If no admin token would remain, the valid ones stay, and it names those too.
+
+A site that the lost revisions declared lost as a whole may be the one that has recovered. Its disks are fenced again when the wait ends, and must then be emptied.
+Until then, the volumes wait again for each other disk that stops.
+The site stays in use if a volume would lose writes or take none without it. The same event says which.

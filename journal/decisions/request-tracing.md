@@ -46,3 +46,14 @@ A commit's version minus its age would give the lock time without a new field. B
 ## What the browser showed
 
 The longer version string ran over the next panel, and a table of slow requests did not fit a phone, so it became a list. A commit whose condition failed named "volume 0", because only approving votes were recorded.
+
+## The figures of `twinstore load`
+
+This describes release 0.3.0. It stood in `docs/monitoring.md`, which keeps only what an operator acts on.
+
+| Figure | Meaning |
+|---|---|
+| Office | The token's office, else the `Twinstore-Office` header, else the token's name. Offices rank by requests plus operations plus units of 4 KiB, so scans count by their size. |
+| Hot key | Reads are `Get` keys and conditions, and writes are mutations, committed or not. Of a list of over 8, evenly spaced ones count. Scans, and requests that are refused before their body is read, name no key. |
+| Contended key | Failed conditions. Transactions that wait for each other's locks show as a hot key, and as slow requests with a long `lock` stage. |
+| Accuracy | The commit rates are exact. Each node counts 1,024 offices and 1,024 keys at a time, so the other rates are lower bounds: one may lack about 0.1% of its node's total. |

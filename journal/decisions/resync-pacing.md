@@ -380,3 +380,32 @@ twinstore-lab drill resync --data-mb 400 --nodes-per-site 3 --disk-groups 3 --di
 - **Pacing off has not run with one copy per site** at this scale.
 - **When CPU is short, the rebuild yields, and misses the bound on link use.** p99 may still exceed 1.25x.
 - **The 3 Mb/s run misses the bound on p99,** against a baseline of only 143 transactions. Two large photos in a row can still cause timeouts there.
+
+## The data path and the pacing rules
+
+This describes release 0.3.0. It stood in `docs/rebuild.md`, which keeps only what an operator acts on.
+
+The source exports a volume in sorted, compressed, checksummed chunks of 2 MiB. The target writes them to files and ingests those, without buffering or compaction.
+The steps overlap: the source reads one chunk ahead, and the target fetches the next while it stores one.
+Threads of low priority do the reading, compression, TLS and writing, on their own connections to the peers' usual ports. The event loop only starts and finishes each chunk.
+
+A disk that returns after the log was trimmed gets only the records that changed, and 2 bytes for each other one. It takes those from its old copy, and checks them against a digest in each chunk.
+It rewrites the volume's small records, and links the files of its large values. It starts only if a whole second copy would fit. A disk that is short of space [catches up one copy at a time](../../docs/disks.md).
+
+One copy of a volume crosses the link. Its site's second copy is made from that one as soon as it is complete, while other volumes cross.
+
+| Topic | Behaviour |
+|---|---|
+| Order | Commit logs, then the fewest full copies, the fewest sites, the highest repair priority, the shortest gap, and copies that failback waits for. Volumes finish one after another. |
+| Repair priority | `twinstore keyspace set-repair-priority licences high` mirrors that keyspace again before those that are `normal`, the default, or `low`. Keep images in a keyspace of their own, and make it `low`. Each source orders only its own copies, so one that has finished a priority goes on to the next before the others. |
+| Targets | A node runs 16 fetches across the link, 16 inside its site and 16 replays of its own logs, with at most 3 of each on one disk. It changes to another source whose queue is under half as long. |
+| Slow targets | A node lags if it needs another 5 s or more, and is slow or stores chunks more slowly than they arrive. Its pending new copies then move to nodes with under half of its backlog. Rebalancing later moves copies back. |
+| Across the link | The sources' windows together hold about one round trip of the link. Each acknowledgement releases the next fragment, so a burst of live data stops the repair within a round trip. From idle it reaches 10 Gb/s in about 2 s. Sources converge to equal windows, and take over the share of one that finishes. |
+| What counts as a queue | In two intervals in a row, the shortest round trip of all heartbeats and fragments exceeds its recent minimum by a sixteenth, plus 0.5 to 4.5 ms for jitter. The windows then shrink until it is gone. A slow peer and a short pause do not count. A longer route costs a few seconds. |
+| Inside a site | Each source sends 6% below the rate at which the site's heartbeats last took 1 to 3 ms longer, and at least 64 MB/s. It probes upwards about every 3 s. |
+| CPUs | The threads that export and store work in bursts of 0.2 ms. After each they pause four times as long as they have lately waited for a CPU. Together they keep a third of a CPU in each node. |
+| Yielding | While counters wait for admission or are refused, or a last copy is being repaired, a node runs one fetch of each kind for all other volumes. Batch work and reports [yield to repairs](../../docs/admission.md). |
+| Yielding the link | While the link is full and counters are slow, wait or are refused, each source halves its window every 50 ms, down to one fragment. The link is full if live data waits to be sent, or fragments take 20 ms longer than the round trip. Counters are slow above a mean of 100 ms plus two round trips. |
+| Snapshots | They omit the records written since the copy joined, which its own log holds. |
+| Crash | A copy resumes, and loses at most 16 MiB plus a fifth of its progress, or 80 MiB. A restarted target displaces the disk that replaced it. |
+| Failback | After a site outage, a keyspace returns home once that site has a full copy of three quarters of its volumes. Until then the other site carries its load. |

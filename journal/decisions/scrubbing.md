@@ -23,3 +23,17 @@ in the interval. Scrubbing every volume that has no result would have made 4,096
 kept as evidence, and an operator decides.
 
 **False positives.** The simulator scrubs every 5 s under all of its faults, and treats a mismatch as a violation. None occurred in three runs of 600 to 2,000 seeds.
+
+## The rules in detail
+
+This describes release 0.3.0. It stood in `docs/disks.md`, which keeps only what an operator acts on.
+
+Once per `storage.scrub_interval_s`, each volume's copies also digest one snapshot, and the owner compares the digests. That finds copies that are intact but
+hold different records, and reports [`REPLICA_MISMATCH`](../../docs/runbooks.md). Nothing is repaired automatically. A copy outside the majority is *outvoted*.
+It still takes writes and supplies log entries, but its records are neither served nor copied, and it has no vote in later scrubs. A volume with no other current copy waits.
+It counts neither as healthy nor toward the target of copies. Once rebuilt, it is scrubbed at once, even while other copies are down, and is usable when it matches.
+A compared copy that has the scrub's result from neither the owner nor the map stops answering scans 20 s after it loses contact with the owner.
+
+A node compares one volume at a time, at the lowest I/O priority and no more than 16 MB/s per copy. It skips a volume that has a syncing member, and starts
+over if the volume's configuration changes. The digest covers keys, versions and values, but not stored transaction outcomes. A value of 8 KiB or more counts by its checksum, so a scrub does not read it.
+`twinstore status` shows the oldest scrub, and `twinstore volume show ID` that volume's last one.

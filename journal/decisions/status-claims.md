@@ -51,3 +51,30 @@ controllers wait for all five, or for an operator. The false statement needs all
 Each new browser test fails on 160e5a6, and `OutageConfirmationTest` fails without the second load.
 
 `ServiceStatusTest`, `OutageConfirmationTest`, `LatencyBaselineTest`, `Metrics`, and six cases of `web/test/dashboard.test.js`.
+
+## What an isolated node reports
+
+This describes release 0.3.0. It stood in `docs/monitoring.md`, which keeps only what an operator acts on.
+
+A node that reaches neither a controller quorum nor every other node may be isolated. It exports health and service as unknown, and no other
+cluster metric. If it reaches most of a site, it exports what it sees as `partial_view_finding`. The alert rules use those findings only while no
+node has a quorum, so the loss of a site together with the quorum alerts, and an isolated site does not.
+
+`twinstore events` lists the latest 1,000 decisions, and the latest 1,000 each of administrative actions and [exports and imports](../../docs/cli.md) (`--audit`), with the
+token that requested each. They are stored in the map, so they survive the loss of a controller, and a node lists them when no controller answers.
+An outage of a controller, of the link or of the counters' service that lasts about 3 s is an event too, and so is its end, 10 s later. So is a period
+in which no node reports (`COUNTERS_NOT_SERVED`), and the loss of a site before the other has caught up with it (`WINNER_DOWN`).
+
+| Field | Meaning |
+|---|---|
+| `counters` | Whether counters are served: `SERVED`, `PARTIAL`, `STOPPED` or `UNKNOWN`. It comes from the nodes, so it needs no controller. A volume is stopped once its owner has not served it for a second. |
+| `commitLogs`, `commitLogSummary` | As `volumes` and `summary`, which omit them. A commit log needs `copies_per_site` copies in each site, and takes two where it can. |
+| `volumes[].survivableFailureCount` | At most that of the weakest commit log that the volume has not excluded, which may hold the volume's latest writes. |
+| `disks[].replicaCount` | Copies of volumes and of commit logs that are in use, or that a stopped one may need. At 0 the disk is idle. |
+| `findings[].action` | The next step. |
+| `isFailoverReady` | Either site could fail now, and the other would take over by itself. If not, `sites[].takeoverObstacles` names the missing copies, disks or votes, a cut between a site and the witnesses, or a [map conflict](../../docs/runbooks.md). |
+| `summary.awayOwnerCount` | 0 once failback is complete. |
+| `isMapUnconfirmed` | No quorum answered, or no controller is active. A status that reports stopped volumes asks the quorum again first. Owners and members are the last known ones, copies are unknown, and `counters` covers only the nodes that report. The node may be isolated, so `twinstore` then asks every node for a further 1.5 s, and uses a confirmed answer, or else the one that covers the most nodes. |
+| `controllers[].isVoter` | The controller counts toward the quorum, whether or not it runs. |
+| `nodes[].version`, `controllers[].version` | Each process's release. `maxFeatureLevel` is the highest level that it supports, and `featureLevel` the cluster's. |
+| `keyspaces[].sizeBytes`, `volumes[].sizeBytes` | One copy on disk, compressed and with its outcomes. Disks measure it once a minute, and it omits the writes that are only in their logs and buffers. |

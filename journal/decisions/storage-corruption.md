@@ -62,3 +62,29 @@ therefore never looked full.
 
 Refusing writes whenever a member is over 95% would let one disk stop most transactions, since they span several volumes. Evicting it always would
 cascade through a site that is full everywhere. So it is evicted only while the site has room. That also keeps a reopened full disk from taking writes again.
+
+## Verification and repair in detail
+
+This describes release 0.3.0. It stood in `docs/disks.md`, which keeps only what an operator acts on.
+
+Each disk reads its manifest, log segments, table files and large values from the device, bypassing all caches, at least
+once per `storage.scrub_interval_s` (default 7 days). A pass starts every 70% of the interval and is spread over 25% of
+it, one file at a time and at the lowest I/O priority. After a restart it resumes from progress that is saved about once a
+minute. `twinstore disk list --json` shows `lastVerificationMicros` for each disk.
+
+Each pass starts with the catalog, and each generation's `state`, `MANIFEST` and `CURRENT`.
+
+| Damage | Result |
+|---|---|
+| A log frame | Its entries are lost. The other entries stay. |
+| A segment's header | The segment goes to `quarantine/UUID/`. |
+| The manifest | It is rebuilt from the segments. |
+| Any file of a volume | That volume's files move to `quarantine/UUID/cells/`, which needs no free space. It starts empty and keeps its log entries. Other volumes stay as they are. |
+| One copy of the catalog | It is rewritten. Nothing is lost, and the UUID stays. |
+| Both copies of the catalog | All volumes move to the quarantine. |
+
+Only damage that two attempts find counts. The disk stays failed while its cells are verified, and the node's log names each damaged volume.
+
+An unreadable sector is damage to the file that holds it. A 4 KiB block counts as unreadable if three reads of it fail, and
+another file of the disk is readable after each. A device that fails every read is therefore left unchanged. An unreadable
+sector at the end of the log is never taken for a torn write. Replace a device that has such sectors.

@@ -104,3 +104,56 @@ Format 2 needed room for a second copy of all large values, because volumes shar
 - One failed sync of a `MANIFEST` lost the copy. RocksDB 7.8 deleted the tables of the failed ingestion or `CompactFiles`, although their record had reached the file. It may now delete nothing in that directory until the next open.
   The earlier tests missed it because they followed each error with a power loss, which removed the record.
 - A flush after a failed one wrote a later `state.next` with the same ingestion count. If it failed too, the disk reopened with an applied index ahead of its cells, and reported no damage. A generation now refuses every change after a failed one.
+
+## The thresholds of disk space
+
+This describes release 0.3.0. It stood in `docs/disks.md`, which keeps only what an operator acts on.
+
+| Used | Effect |
+|---|---|
+| Over 85% | The disk moves its copies away one at a time, to disks that stay below 75%. |
+| Over 90% | The disk gives up unfinished new copies. While a disk of its site is lost and the other site has room, it also drops copies of which its site has a second. |
+| Over 93% | No snapshot is fetched that would end above this. |
+| Over 95%, until below 90% | If another disk of the site is below 75%, the disk is evicted and its volumes are rebuilt. Otherwise a commit that puts or adds to one of its volumes fails with `resource_exhausted` and names the disk. Reads and deletions continue. |
+
+A write that finds no space, as when another program has taken it, fails the disk, and loses nothing that was acknowledged. Opening a disk and removing a volume
+both write files, so each disk keeps a file `reserve` of 1% of its data, between 512 KiB and 1 GiB. A disk that is opened
+with less free space than that gives up the reserve, and keeps about half for the next time. It regrows when there is space. If
+another program takes the released space too, the file system must be freed or enlarged.
+
+The thresholds above come from reports, which a burst can outrun. Each disk therefore also keeps a ledger of its files and of the writes that it has accepted, and each use of space must leave a share free.
+
+| Use | Leaves free | Without room |
+|---|---|---|
+| Puts, adds, copies of volumes, the [migration](../../docs/formats.md) | 2%, at most 2 GiB | They are refused or wait. The log gives up its oldest entries. |
+| Deletions, outcomes, commit logs | 0.8%, at most 0.8 GiB | Commits are refused. The disk releases its `reserve`. |
+| Compactions | 0.3%, at most 0.3 GiB | The compaction is abandoned, and smaller ones follow. |
+
+A disk with less than 256 MiB of room per node announces its room in heartbeats. Each of N nodes then admits commits for at most 1/N of it, until 0.3 s after they end.
+A commit counts twice on its volumes' disks and three times on its commit log's, and a [large value](../../docs/architecture.md) once on its volume's.
+If other writes have reserved the room, a commit gets a busy reply. If it has not fitted for 2 to 4 s even without them, the error says that the disk is full. A value larger than a node's share never fits.
+With less than 12% free, flushes and compactions have the CPU priority of writers.
+
+A disk takes a new copy only if it stays at or below 85% with that copy and all those that it is still fetching. Volumes without a copy in the site get its free space
+first. Volumes whose copies do not fit stay below their target and keep taking writes, and status shows [`COPIES_LACK_ROOM`](../../docs/runbooks.md).
+
+| Situation | Result |
+|---|---|
+| A volume's only full copy has no second disk group with room | A disk of another group, if possible in the other site, takes only its log. That log is the second copy of the volume's writes, so it is kept until the volume has a second full copy. A returning disk catches up from it. |
+| The disk with that log is over 90% full | The log continues on a disk at or below 88%. |
+| There is none, and the disk is over 92% full | Status shows [`VOLUME_LOGS_FULL`](../../docs/runbooks.md). A commit that puts or adds to that volume fails with `resource_exhausted`. Other volumes continue. The log still grows by deletions, and by the outcomes that the volume stores for its keyspace. |
+| Only the site of the last full copy has room for a second | It gets one, and the volume's writes are acknowledged as `TWO_DISK_GROUPS`. |
+| A snapshot has not fitted for 15 s, or its disk is over 94% full and its volume has two full copies | The copy goes to another disk. Its partial and stale data are deleted once two disk groups have in-sync copies. |
+
+Each disk looks for garbage every 2 seconds, or as rarely as once a minute if the search is slow, and frees it once it is 0.2% of the disk's data. No further write or restart is needed.
+
+| Garbage | How it is freed | Free space needed |
+|---|---|---|
+| A deleted or overwritten value of 8 KiB or more | A hole is punched into its file, or the file is deleted. | None |
+| Deleted smaller records | Tables are compacted once an eighth of their records is deleted; with less than 12% free, a 64th. | Two tables: 0.4% of the capacity, at most 64 MiB |
+| A volume that moved away, or a replaced copy | Its files are deleted. | None |
+| Expired transaction outcomes | Their files are deleted. | None |
+
+An open scan or backup keeps the records of only the volumes that it reads.
+The log keeps deleted values within its retention; of those of 32 KiB or more, at most half of the free space. A file system that cannot punch holes frees
+only files whose values are all dead; ext4 and XFS can.

@@ -45,3 +45,30 @@ Scripted tests catch all ten planted bugs `s1_` to `s7_`. Of six that were also 
 
 One seed of 520 after that review failed its convergence check. After a restart, 12 volumes replayed 800 snapshot pins on a disk, and the simulated store charges each a write latency of 40 ms,
 which exceeds the check's 20 s. It passed with a longer timeout, which was not kept. The real store shares one snapshot among consecutive requests; the simulated one does not yet.
+
+## Measurements
+
+These figures, and the reasons for which a split waits, stood in `docs/growth.md` until 5786da36.
+
+Every volume is split once under 500 tx/s and as many lookups, on 4 nodes of one shared virtual machine with 32 Xeon cores. No request failed.
+
+```sh
+twinstore-lab drill maintenance --scenario splits --nodes-per-site 2 --disk-groups 2 --disks-per-node 1 --rate 500 --phase-duration 5 \
+  --volumes 2 --disk-mode modelled --data-mb 800 --link-mbit 2000    # Or: --volumes 1 --copies-per-site 1 --data-mb 6000 --link-mbit 0
+```
+
+| | 800 MB in 6 volumes, modelled disks, 3 runs | 6 GB in 5 volumes, real disk, 1 run |
+|---|---|---|
+| Longest pause of a volume | 0.20 to 0.23 s | 0.06 s |
+| Until the foreign cells are deleted | 2.3 s | 3.3 s |
+| Peak disk space above that before | 0.8 to 1.8% | None |
+| Link traffic meanwhile, and in an equal time afterwards | 9.5 to 9.8 MB, and 8.5 to 10.5 MB | 16.6 MB, and 13.5 MB |
+
+No larger volumes have been split.
+
+| A split starts only while | Reason |
+|---|---|
+| All copies of the volume are in sync and on working disks, and every commit log serves | The pause stays short. No volume splits during a site outage. |
+| Each of its disks stays below 90% with another half of the volume's tables, which hold no [large values](../../docs/formats.md) | One volume may rewrite its half of a shared table before the other frees it. |
+| Each of its disks has at most 8 copies and 1 GiB with foreign cells, or no such copy | That bounds the space and the work of the deletions. |
+| None of its disks is [migrating](../../docs/formats.md) | The earlier formats have no files per volume. |

@@ -34,7 +34,7 @@ void add_disclosed_keys(const v1::ScanResponse& response, LoggedRead& read);
 void add_disclosed_keys(const v1::ReadChangesResponse& response, LoggedRead& read);
 void add_disclosed_keys(const v1::CommitResponse& response, LoggedRead& read);
 
-// Records who read and changed which keys, as JSON lines (docs/deployment.md).
+// Records who read and changed which keys, as JSON lines (docs/audit.md).
 class ReadLog {
  public:
   // It may block, and runs on another thread, one call at a time.
