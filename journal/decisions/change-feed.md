@@ -78,3 +78,16 @@ remaining volumes one at a time. It now stops at 4 MiB and reserves out of 8. Th
 16,000 changes a second, which is little above the registry's peak of 12,000. A feed is one sequence of pages; partitioning it by volume is the next step.
 
 The simulator test failed in 4 of 20 random-fault seeds on a stand-in for the close that only subtracted 1 s, and passes on the logged close.
+
+## The rules in release 0.3.0
+
+[docs/change-feed.md](../../docs/change-feed.md) summarizes these rules. The constants and exceptions are kept here.
+
+While all members of a volume joined it in the last 10 minutes, its former full copies stay as stale copies and serve the earlier entries.
+Entries from before a split need a disk with both volumes, so the copies on their last common disk stay for 10 minutes too.
+They are dropped sooner if one of the volume's disks is draining or filling, or if `disk replace` has fenced theirs.
+
+If one copy lacks the entries and another, syncing or stale ones included, cannot answer, the request fails with `unavailable` and names that disk. Retry with the same token.
+This lasts until the disk has caught up or the volume has replaced it, so possibly for a whole site outage. If the disk is destroyed, [`disk declare-lost`](../../docs/maintenance.md) ends the wait.
+While a node reaches no copy of a volume, its pages hold the other volumes' changes and are never `isCaughtUp`. Without such changes, the request fails with `unavailable`.
+A node that has been isolated for 1 s, as at the losing site of a link cut, does not wait for unreachable copies, so the client fails over at once.

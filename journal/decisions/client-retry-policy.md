@@ -58,3 +58,35 @@ A background timer, as in C++, would hold an abandoned generator's snapshot for 
 ## The example application
 
 Twenty threads of one Python process registered 320, 337 and 364 vehicles a second on the default lab, and 304 in a run that lost the home site (`registry.py simulate A 20 100`, ten cores for the lab and the client).
+
+## The rules in release 0.3.0
+
+[docs/clients.md](../../docs/clients.md) summarizes these rules. The constants and exceptions are kept here.
+
+The [conformance scenarios](../../tests/conformance/README.md) check these rules in all four clients.
+
+| Rule | When | The client |
+|---|---|---|
+| Select | It sends an attempt | Takes its preferred node, unless that has failed. Each further attempt goes to the other site, to a node that has not failed if possible. A node that sends `Twinstore-Slow-Node` is left. |
+| Resend | A connection fails, or the reply is `unavailable`, `unknown` or `deadline_exceeded` | Resends at once, and then with a backoff from 20 ms to 100 ms plus a sixteenth of the call's age. |
+| Probe | A node has been silent for 100 ms | Probes it. If that is unanswered for 150 ms, or four times the usual, it sends another attempt. After two silent nodes it probes all, and takes one that answers. At most four attempts are in flight. |
+| Hedge | A live node has not replied for 300 ms, or the mean latency plus four deviations | Sends another attempt, unless a reply in the last second was busy or had `Twinstore-Overloaded`. |
+| Transfer | A large request or response is in transit | Neither probes nor hedges until it has stalled for 300 ms. |
+| Busy | The reply is `resource_exhausted` | Waits as told, and retries on that node for a token. It has 20, and gains one in ten calls. It sends nothing in the last tenth of the timeout, or up to half after a slow refusal. A full disk ends the call. |
+| Throttle | That reply to a counter has `Twinstore-Overloaded` | [Limits its attempts in flight](../../docs/admission.md#clients) on that node, and needs no token. |
+| Settle | A write's outcome is unknown | Resends it until the timeout, without a token or a throttle. An admin change is never resent then, so it goes to a node that has just answered. |
+| Report | The call fails | Reports an unknown outcome if any attempt may have applied, and else a busy reply rather than a later failure. The message names the first three refusals. |
+
+The clients differ in how they learn about nodes:
+
+| | C++ | Python, TypeScript and Java |
+|---|---|---|
+| Preferred node | The owner of the largest value of 8 KiB or more, or else of the first key. A transaction function keeps to one node of the home site. | The first of the home site in the client's own random order, or the node to which it failed over. |
+| Routes, which also add nodes | Fetched every 2 s, and after errors and `Twinstore-Not-Owner`. | Fetched every 10 s. A new node is added, and a better one preferred again, once it answers `/readyz`. URLs that the routes lack, such as a load balancer's, come last. |
+| Probe | `/healthz` | An empty TCP connection |
+| Hedges | Only for counters' gets, commits and searches of one tag, since routes leave a site that is cut off. | For every call. A further attempt beside two live ones costs a token. |
+| Dead connection, as after a firewall's restart | Closes the node's idle connections after a reset, or 1 to 2 s without a TCP acknowledgement. Gives up the attempt after 7 to 12 s without one. | Closes all idle connections when an attempt times out. |
+| Connections | At most 512 per node. A request that waits half its timeout for one counts as busy. | One per attempt in flight. |
+
+TypeScript and Java cannot see an upload's progress, and allow for 2 Mb/s, up to two thirds of the timeout.
+Except in Java, a name's last addresses outlast a failed name server, and the next address is dialled after 250 ms.
