@@ -67,3 +67,22 @@ Busy replies to counters fell from 59 and 89 to between 0 and 19.
 
 The goal of 0.5 s is **missed** here by both builds. In one logged loss, the decision came 0.45 s after the kill (the node timeout, since three nodes lived), and etcd took another 0.09 s. A South node's loop was 55 to 60% busy before a loss,
 and 72 to 88% for 0.7 s after it, with a flat profile (kernel 33%, Twinstore 30%, TLS 13%). **The run of 2.44 s is unexplained.** Its median latency was 0.95 s for the 6 s after the loss, so the backlog drained slowly; a slow South machine or the generator would do that.
+
+## The rules in release 0.3.0
+
+[docs/architecture.md](../../docs/architecture.md) summarizes these rules. The constants and exceptions are kept here.
+
+| Topic | Rule |
+|---|---|
+| Locks | Conditions are shared, adds are compatible with each other, and everything else is exclusive. A read waits for locked writes. Checking a condition reads no value. |
+| Ranges | A range condition is a shared lock on every key of its range, present or not. Under it, the owner lists the range's keys, and stops at the first that has no condition. Nothing of it is logged. |
+| Failed adds | An add that fails its check is tried again under an exclusive lock, since concurrent adds may abort. Its error is stored only if every condition holds in that attempt. |
+| Hot keys | A put or delete of a key that has no condition may lock behind up to 63 undecided holders, once their records are appended. Writes are applied in the order of the locks, and while one has waited 1 s, its volume admits no further followers. |
+| Conflicts | Requests wait in order of priority, then age. A transaction that blocks an earlier one stops waiting elsewhere, and the server retries it. A read that has waited 100 ms, or a commit that has waited 70% of its timeout, then waits as a counter does. |
+| Exactly once | Each [name](../../docs/api.md#transaction-ids) has one cell, which holds its commit, its highest failed attempt or its abort. The volume of the outcome key locks and stores it; for `KEYSPACE/`, the volume that the id hashes to. A mutated keyspace without a name stores a copy in a volume that the transaction writes anyway, so that its backup has the outcome. |
+| Repeated requests | Nodes repeat unanswered requests on a timer. A reply with records is not sent again until it is acknowledged or its connection fails, nor, if it exceeds 64 KiB, within 1 s. A lock or a forwarded commit is sent again only if a probe finds it missing. Records that would put over 1 MiB ahead of commits use a bulk connection, and counters have their own. |
+| Large results | If the copies of an outcome would repeat over 1 MiB of results, each keyspace stores only its own, and the names of the others. A resend or lookup reads them all. |
+
+A commit log is created once its node's disks are up. The entry of a direct commit is compressed unless it has large values.
+The entry node sends a large value to the owner's node, and to its own site's members if the owner is in the other site. If the request has over 256 KiB of such values, it sends them to all members.
+The map keeps each earlier UUID of a disk that a volume may need, and others up to 16, with their write counters.

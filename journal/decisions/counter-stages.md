@@ -83,3 +83,65 @@ Its four nodes share one core, and each makes up to 100 handshakes a second for 
 | **Counter requests are refused** | 0; 0 |
 
 A flood of lookups still fails no transaction from its third second. Its first two were not compared.
+
+## Goodput by bottleneck
+
+Goodput as a share of capacity, which is the rate of a closed loop without admission control. Each surge starts from half of the capacity.
+
+| Bottleneck | 2x | 5x | 5x, each refusal repeated three times | Method |
+|---|---|---|---|---|
+| Link | 101% | 94% | 94% | Simulator (`SurgeTest`), 4 or 6 nodes, the lower of seconds 2 to 3 and 4 to 6. No transaction timed out. |
+| Disks | 95% | 105% | 106% | The same |
+| A hot key | 99% | 100% | 100% | The same |
+| CPUs of all nodes | 111% | 112% | 115% | The same; a refusal costs 1% of a transaction |
+| CPU of one node | 98% | 100% | 100% | The same; 2%. The first second at 5x has 86%. |
+| CPUs, real processes | 64%; 72% | 68%; 52% | | `drill surge --scenario cpu`: 4 nodes on one core of a busy shared machine, two runs, without the first fifth. In the second at 5x, 1.4% timed out, and 9% had errors because the generator was behind. |
+
+Goodput can exceed that capacity, because a longer queue makes larger batches.
+
+A refusal costs a node about 6% of a transaction. When CPUs are the bottleneck, clients that do not throttle themselves lower goodput by about that much for each refused attempt per commit.
+On a slow disk, a large record delays the log writes behind it: 600 KB take 50 ms at 12 MB/s.
+
+## The rules in release 0.3.0
+
+[docs/admission.md](../../docs/admission.md) summarizes these rules. The constants and exceptions are kept here.
+
+Each node has three counter windows: for reads, for commits, and for scans and the feed. One rule sizes them, whether the bottleneck is
+CPUs, disks, the link or a hot key. Requests that took L while C were in progress show a rate of C / L, and the window is that rate times a target latency, plus one.
+Further requests wait in order before they start, for up to three quarters of their timeout. A refusal has no effect there.
+
+The target is the unloaded latency plus a delay, which falls as the evidence of a backlog grows. Only the last stage refuses new requests.
+
+| Stage | Evidence | Delay |
+|---|---|---|
+| Normal | None. A long latency is then probably a slow machine's, which a smaller window would not help. | 475 ms |
+| Suspect | A surge: the cluster's request rate is 1.75 times that of the last seconds. Or a disk or the link has a backlog. | 125 ms |
+| Saturated | Half a window waits, and the backlog has not shrunk in 125 ms, and one latency, of service at the usual rate. Or the event loop has been over 50 ms behind for as long. | 125 ms |
+| Overloaded | What has arrived since that backlog began takes 1 s to serve, or 0.4 s in a surge. Or a surge has put a busy event loop over 50 ms behind. The backlog of a pause or a failover does not count. The stage ends once under 5% of the requests are refused. | 75 ms |
+
+| Topic | Rule |
+|---|---|
+| Unloaded latency | It follows the latency while no node has a backlog, from 25 to 600 ms. All nodes use their mean. Saturated nodes measure it every 4 s at a low concurrency, unless it is near its minimum. |
+| Before saturation | A window holds at least 8 requests, and twice the usual rate at the present latency. Slower disks or a longer route therefore limit nothing. |
+| Locks, failovers and slow nodes | A shared backlog keeps requests in order. So a request leaves its window, and its latency does not count, once three that started 100 ms later have succeeded. A request for a volume whose owner cannot serve needs no window. |
+| One busy resource | When such a request has waited 500 ms, its owners' nodes, its mutated keys and the transfer of [large values](../../docs/architecture.md#large-values) each get a limit of their own, unless later requests have passed there too. Only requests that need the resource wait for it, the newest first. |
+| An overloaded node | While a node's event loop is busy and over 80 ms behind, the other nodes start only four commits a second that it would have to replicate. |
+| Refusal | Requests are refused from their headers. If the event loop is over 5 ms behind or reads take over 50 ms, reads are refused once half a window of commits waits, including those that admitted reads predict, and commits only at eight windows. Otherwise reads are served, and commits refused at two windows. Reads are also refused once half of their own window waits. |
+| Retry delay | 100 to 200 ms. It grows up to fivefold while over a third of the requests are refused. |
+| Fairness | Against an office's request, no other office counts with more requests than it has itself, so a storm uses up only its own share. The office is the token's, or else the `Twinstore-Office` header, or else the token's name. |
+| Stalls | A window in which nothing starts for 100 ms starts its newest request. |
+
+A disk with more than 128 MiB of records waiting to be stored spaces its log writes, so that counters slow to the rate that it can sustain.
+
+### Throttling in the clients
+
+A refusal costs a node about 6% of a transaction, so the excess load must stay in the clients. A saturated node adds `Twinstore-Overloaded: true` to its responses.
+
+| A counter call gets | The client |
+|---|---|
+| Any response with that header | Sends no hedge for 1 s. |
+| A busy reply with it | Limits its attempts in flight for that node and method, first attempts too. The limit becomes one less than those in flight, and at least 1. The refused attempt counts as in flight for its retry delay, and its retry needs no token of the [budget](../../docs/clients.md#retry-policy). |
+| A success | Raises the limit by 0.1, or by 0.5 from 200 ms after the last retry delay. The limit ends 1 s after the last retry delay, if no call waits. |
+| No room under the limit | Waits in order, until a third of its timeout is left. Once the limit is 1.5 s old, it waits only 250 ms. It then fails with `resource_exhausted`. It fails over if the node goes silent. A write whose outcome is unknown does not wait. |
+
+While a C++ client's own event loop is over 50 ms behind, new calls start after the replies that are ready, the newest first. One that waits half its timeout fails with `resource_exhausted`.

@@ -148,3 +148,103 @@ one false eviction caused a resynchronization, which caused the next, and goodpu
 | The allowance for each 256 KiB is deleted | The allowance by throughput covers it; no test changed. |
 
 Neither change was run with photos on 48 machines. The allowances for pauses and for a whole machine remain, because they cover stalls of the kernel's threads, and only those machines showed them.
+
+## The rules in release 0.3.0
+
+[docs/failover.md](../../docs/failover.md) summarizes these rules. The constants and exceptions are kept here.
+
+### The active controller
+
+The active controller, the one beside the etcd leader, turns the nodes' reports into revisions of the cluster map.
+Standby controllers receive the same reports and revisions, and relay reports that the active one misses. A witness
+leads while it reaches both sites, and keeps the lead until it does not. Only the active controller chooses the winner of a link cut, so witnesses that see different things cannot choose two. Times on this page are for the default [timing](../../docs/settings.md), and `src/common/timing.h` holds the thresholds.
+
+Client calls do not hold up these decisions. Administrative changes alternate with routine revisions. Reads such as `GetStatus` take about a quarter of the
+controller's time at most: equal requests share one answer, and one that has waited for a second gets a busy reply.
+The active controller logs the evidence for each eviction, and a node logs when it has sent no heartbeat for 200 ms.
+
+### What is detected
+
+| Failure | Rule | Decided after |
+|---|---|---|
+| Disk I/O error | Its node reports it. | one report |
+| Emptied or rolled-back disk | It reopens with a new UUID, without its last registered incarnation, or with a write counter below its last report or its checkpoint, which is stored every 5 s. If the earlier UUID returns with its counter, its data counts again. | on opening |
+| Hung or slow disk, node, site or link | [It takes far longer than its peers.](../../docs/failover.md#comparison-with-peers) | 0.18 to 15 s |
+| Dead or cut-off node or site | [Its heartbeats are missing.](../../docs/failover.md#reachability) | 0.3 to 8 s |
+
+### Comparison with peers
+
+A part is slow when its delay exceeds both a multiple of its peers' delay and a floor. So nothing is evicted when everything slows down together.
+
+| Delay | Peers | Factor | Floor | Lasting | Verdict |
+|---|---|---|---|---|---|
+| A disk's write in progress | Its site's median write, and at most 5 s. Other disks must finish theirs meanwhile. | 16 | 100 ms; 1 s in an idle cluster | 40 ms | hung |
+| A disk's mean write | The median of its site's disks that are being written | 16 | 10 ms | 1 s; 0.5 s at twice the limit, and 0.4 s at three times | slow |
+| A counter's read in a disk. Any other operation may take 10 s longer. | The disk's own writes. A third of the other disks must have no stall. | 16 | 500 ms | 2 s | hung, and slow once it ends |
+| Each of a disk's last five read probes, 2 s apart | The slowest probe of its site's median disk, and its own writes | 16 | 30 ms | | slow until all five are below the limit |
+| [A node's heartbeat round trip](../../docs/failover.md#slow-nodes) | The other nodes of its site | 4 | Theirs plus 15 ms, or plus the link's round trip | 1.5 s | bypassed |
+| [A site's median disk](../../docs/failover.md#a-slow-site-or-link) | The other site's | 8 | 50 ms | 3 s | suspended |
+| [The longest backlog for the link](../../docs/failover.md#a-slow-site-or-link) | The longest inside a site | 8 | 50 ms | 3 s | suspended |
+
+A slow disk owns nothing, and keeps only the memberships that no other disk of its site can take. Load and a shortage of processor time raise the limits:
+
+| Cause | Allowance |
+|---|---|
+| A large write | It is no hang within four times what its bytes take at the disk's or its site's recent throughput, or at 1 MB/s if that is faster. |
+| Stalls that other disks finish | A write is no hang within three times the longest stall that two disks of its site have finished in the last 5 to 10 s, up to 1 s. |
+| A thread without a CPU | During its first second, a write's stall counts from when its thread was last seen running or waiting for a CPU. |
+| A busy disk | It is not slow within twice what the size of its writes and its queued operations would take a peer. Each other operation in progress adds 15 ms to a probe's limit. |
+| Pauses of the event loop | Each node reports its longest in the last 5 to 10 s. Three times that is no hang (up to 400 ms), no slow site or link, and no slow disk if the node's other disks are slow too. |
+| A stall of all disks of one machine | It counts after 400 ms, unless the whole site stalls. |
+
+### Reachability
+
+Above 16 nodes, processes read the nodes' heartbeats and reports every 10 ms, which saves wake-ups; measured round trips omit that wait.
+Each node reports the peers with which no heartbeat round trip has completed for 400 ms. The controller evicts the nodes with the most broken connections until none remains.
+Wherever this page counts nodes, those of one [machine](../../docs/deployment.md#machines) count as one together.
+It evicts no node that only the controller cannot reach.
+
+| Failure | Evidence | Decided after |
+|---|---|---|
+| Dead site | The active witness has had no report from any of its nodes for 300 ms, and most of the other site hears none of them. With another controller active, or fewer than 3 machines in the site, each node is judged alone. | about 0.3 s |
+| Dead node | It stopped reporting, and its peers cannot reach it. A node that has paused lately may be silent for twice that pause longer, up to 200 ms. | about 0.5 s |
+| Isolated node | It still reports, but it and most nodes of a site cannot reach each other. | about 0.5 s |
+| Link cut | One site wins: reporting to the controller first, then current commit logs, then two working disk groups, then current volumes, then a [pinned quorum](../../docs/controllers.md#pin-the-quorum-to-a-site), then not drained, then working disks, then `preferred_site`. | about 0.5 s |
+| Partial or one-way cut | The longer wait lets TCP retransmit, and lets a node resume after a short pause. If the evictions would take a volume's last current copy, one site wins instead. Inside a site, the peers of that copy's node are evicted instead, up to a quarter of all working nodes. | about 1.5 s |
+| Leases that arrive expired | For 3 s, every heartbeat round trip takes almost 90% of the lease duration or more. | about 4 s |
+| Path that carries only heartbeats | After a failure of the connection for records, no 10 KB probe returns for 5 s, as with a wrong MTU. | about 8 s |
+
+While the link delivers data but holds all heartbeats up, the other site stays reachable for up to 5 s; reads wait for their leases meanwhile.
+When several separate pairs of live machines in a site lose contact, the cluster counts as overloaded, and for the next 15 s
+a cut, a dead node or a hang must last 3 s longer before anything is evicted. The loss of a whole site is not delayed.
+
+### Returning to service
+
+A commit waits for the members of its commit log and for its volumes' owners. It waits for a volume's other members only at the start of an epoch, and once the volume has
+[12 MiB of uncommitted writes](../../docs/architecture.md#transactions). A part that is *on trial* is such a member only: it takes real writes, and delays no counter if it falls behind.
+
+| Part | First backoff | Then |
+|---|---|---|
+| A disk that was hung, or whose node was unreachable | None. From the second eviction, it must work for 0.25 s. | On trial for 2 s, unless its node was unreachable for the first time. |
+| A slow disk | 15 s, or until its writes are fast, if it still has any | On trial until it has been below its limits for 2 s. |
+| A slow node | 5 s with under half of the excess, during which it is on trial | It returns. |
+| A suspended site | 4 s with fast probes | [On trial](../../docs/failover.md#a-slow-site-or-link) for at least 8 s. |
+
+Each eviction doubles the backoff, up to 64 times the first, and each period in service as long as that maximum undoes one doubling. A volume that has no alternative uses a disk regardless.
+While an evicted node's heartbeat round trips to most nodes of a site exceed 250 ms, it returns only after 30 s without a timeout.
+
+### Slow nodes
+
+Each node reports the median of its heartbeat round trips to the other machines of its site, which a slow network path and a slow event loop both raise.
+A site of two machines uses the round trips across the link. A node [above the limit](../../docs/failover.md#comparison-with-peers) is bypassed if:
+
+- At most one in eight machines of its site is that slow (one in a smaller site). A slow link, jitter and a general overload therefore change nothing.
+- The median event loop of its site is at most 60% busy, so the others can take its work.
+
+If only the others' load prevents the move, the node keeps its work, and status and events still name it as `NODES_SLOW`.
+
+| A slow node | |
+|---|---|
+| Loses | The ownership of its volumes and its commit log, and each commit log membership that another node of its site can take. |
+| Keeps | Its copies of volumes. |
+| Clients | Routes name the new owners. Its responses have the header `Twinstore-Slow-Node`, and `/healthz` answers 503. It still serves every call. |

@@ -62,3 +62,31 @@ On real processes, 4 nodes grew to 8 with three keyspaces of 32 to 48 volumes, w
 | **Nodes below the mean keep their copies while one above it can give** | 51%. Without the second condition, a machine that is below the mean for good would never fill a new disk. |
 | Rank new copies by (count + 0.5) / capacity | Large and small disks never tied, so they shared no volume, and ownership could not even out: 50% off. Rounding the quotient down mixes them. |
 | Try every disk for every copy, behind a test against the site's least loads | 234 ms of wall time in the last case, where every copy has lighter disks that it cannot use. The search now skips whole nodes and machines. The former cache did not cover that case either. |
+
+## The rules in release 0.3.0
+
+[docs/failover.md](../../docs/failover.md) summarizes these rules. The constants and exceptions are kept here.
+
+One revision holds every change that a failure calls for.
+
+| Situation | Change |
+|---|---|
+| A member is evicted | It becomes a stale copy. A syncing member replaces it, in the same site if a disk there shares no disk group or machine with the other copy. |
+| A site is down with `copies_per_site = 1` | The survivor adds a member in a second disk group. |
+| The evicted disk may return | Its replacement takes only new writes for ten minutes, unless the volume is on its last copy. |
+| The evicted disk returns | It displaces its replacement and catches up. A node returns once it reaches every node in service, and joins at most 32 write sets every 200 ms. |
+| More than half of a site's machines are down or have only failed disks | Its other disks keep or take back their own copies, and replace none that are expected back. |
+| The owner is evicted | An in-sync member takes over, in the home site if possible. |
+| A site has lost half of its disk groups | It hands over every volume that the other site can take. |
+| The only current copies are in the site that lost a cut | The volume stays there, with members in that site only. |
+| A member is evicted as hung or slow, and its delay is under four times the mean sync of another member | It stays until the volume has its target without it, unless its site is lost. |
+| Every disk of a commit log has failed or hangs | It recovers on other disks [from a member's memory](../../docs/architecture.md#commit-logs). |
+| No in-sync member is left | The live disk that was in sync last runs recovery, and yields to a more recent one that returns. Without enough evidence the volume waits unchanged. |
+| Both sites have their target of in-sync copies that are not outvoted | Surplus members and stale copies are dropped. While every member joined in the last 10 minutes, former full copies stay for the [change feed](../../docs/change-feed.md#cost-and-expiry). |
+| The home site is back | After 2 s, 1/32 of all volumes (at least 4) fail back every 200 ms. After a site outage, a keyspace waits until the site has a full copy of three quarters of its volumes. |
+| No disk has [room](../../docs/disks.md#room-for-a-rebuild) for a replacement | The volume stays below its target, and keeps taking writes. If the only room is in the disk group or machine of its other copy, other volumes of its keyspace move there. |
+| A disk is over 85% full | It moves copies to disks that stay under 75%. |
+| No disk has changed for a minute | Each keyspace's copies move from nodes that have 15% more of its bytes than another, and then from disks that have a third more, both in proportion to capacity. A volume counts as a ten-thousandth of a disk larger than it is, so small ones are balanced by their number. New copies also go to disks in proportion to capacity. |
+| A node owns 5% more of a keyspace than another node with a copy in that site | The ownership moves, if that leaves them closer. Among equals, it evens out the nodes' totals, and then the disks'. |
+
+[Monitoring](../../docs/monitoring.md#status) describes how all this is reported, and [maintenance](../../docs/maintenance.md) the planned changes.

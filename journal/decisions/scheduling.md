@@ -152,3 +152,71 @@ Shares of one event loop at 1,500 tx/s on 6 nodes, from `perf` with frame pointe
 | Stacks without frame pointers: the allocator, libcrypto, `memmove` | 22% |
 
 No part of this path can halve the CPU of a transaction, so nothing was changed. The number of peer messages is what costs.
+
+## The rules in release 0.3.0
+
+[docs/admission.md](../../docs/admission.md) summarizes these rules. The constants and exceptions are kept here.
+
+### Priority inside a node
+
+| Rank in the event loop | Work |
+|---|---|
+| 1 | Timers, heartbeats and leases. A long turn pauses for them every 2 ms. |
+| 2 | Counter requests, and the messages of every commit, since a counter may wait for its locks |
+| 3 | The start of batch and report requests, their reads and scans on every node, and the transfer of bodies over 1 MiB |
+
+Rank 3 runs in slices of 200 us when nothing else is ready, and gets at least a ninth of a busy loop. Within it, and in each
+disk's queues, batch work goes before reports, repair and scrubbing, but delays them by at most 0.5 s.
+A worker thread decodes and encodes messages over 64 KiB. Flushes and compactions run at a low OS priority.
+
+### Windows
+
+A request's **cost** is one unit for each key, record or volume that it touches, and one for each 2 KiB of its body and reply.
+A counter request of under 512 units needs a [counter window](../../docs/admission.md#counters). For every other request, each node has a window for the
+reads and one for the writes of each class. The request waits for at most a quarter of its timeout, among at most 256 others, and is then refused.
+
+A window is the lower of two limits on the cost in progress:
+
+| Limit | Rule |
+|---|---|
+| Latency | What would finish in 300 ms, judging by recent requests |
+| Pressure | It grows while the pressure is below 1 and shrinks above, by up to a factor of 2 in 100 ms. A larger request runs alone, and a pause follows it. |
+
+**Pressure** compares the counter requests in progress in the whole cluster with the number that their baseline latency
+predicts. The baseline is measured whenever all windows have been idle or near their minimum for 300 ms. Jitter, CPU steal and a longer route
+therefore become part of it within a few seconds, and do not count as load.
+
+| Class | Pressure is 1 when the counters' mean latency has risen by | Under light traffic, by |
+|---|---|---|
+| `counter`, from 512 units | 100% | 16 more requests in progress, at most 100 ms |
+| `batch` | 50% | 8, at most 50 ms |
+| `report` | 37.5% | 6, at most 37.5 ms |
+
+- **Minimum share.** Under any pressure, each window has a request in progress 5% of the time, and takes the newest first. While any node refuses counters, no window starts anything. Batch work and reports also stop while counters wait for their windows or for a busy event loop, and for 1 s after any busy reply to a counter's read or search.
+- Requests that need a volume whose owner cannot serve have a window of their own, and add no pressure.
+- A commit that has run for 300 ms, and needs a volume whose log has committed nothing for 0.5 s, leaves its window, unless the link had a backlog or a disk stalled in the last 0.5 s. While it waits, its node refuses the other commits that need a window and that volume.
+- Writes also yield while compactions on any disk are 60% of the way to a stall. Reports then yield to batch work only if there are counters.
+- A window also yields while a request has waited 300 ms in one before it. The order is by class, and writes before reads.
+- During a [repair](../../docs/rebuild.md) of over 1 s, a node's batch work and reports cost no more per second than each repairing node receives. Their reads are exempt while the link limits the repair.
+- A batch or report commit of 512 units or more that exceeds the latency limit needs the cluster's **turn**, which one node holds at a time.
+  Asking takes two heartbeat intervals. On a link that needs a second for one such commit, counters thus wait behind one of them at most.
+
+### New connections
+
+A TLS handshake costs more than the request that follows, and before it a node knows only the source address. Up to two threads compute the key exchanges and signatures.
+
+| Source | Handshakes |
+|---|---|
+| Keeps its connections open, or opens less than half of an equal share | First, in order of arrival. At most 100 a second while the node refuses counters, or while they wait in a surge. |
+| Keeps reconnecting | By a rank that all nodes compute alike from the address and the clock, so that some sources complete whole transactions. Every source has every rank once in 2 minutes. At most 20 a second while counters queue. |
+
+A connection waits for its handshake as long as its client does, and one that its client has closed costs no cryptography. When half of
+the [connection limit](../../docs/deployment.md#http-limits) is waiting, further ones wait in the kernel, or replace those of a source that keeps abandoning its connections.
+
+### The estimate of a disk's load after a failover
+
+| Input | Source |
+|---|---|
+| Speed | Every 2 s, direct reads of 4 and 128 KiB from the disk's `reserve` file; the medians of the last five. |
+| Reads taken over | The other site's counter reads that miss its nodes' caches, averaged over 5 s. They are charged one at a time, without a page cache. |
+| Present load | The disk's own counter reads, and twice the bytes that counters log. The writes count for at most 80%. |

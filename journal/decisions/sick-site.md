@@ -119,3 +119,35 @@ The first, second and fourth of those points are closed, each with a simulator t
 | Time without harm counts a quarter | Harm in a third of the time adds up. |
 | A site's median round trip inside itself is compared with the other's | It covers a slow local network and hosts that withhold processors. A busy event loop pauses for heartbeats, so a surge does not count. |
 | The floor is 20 ms while counters are refused | The [counter windows](counter-window.md) hold a commit near 100 ms, so a sick site's delay may never reach 50 ms. This is by reasoning. |
+
+## The rules in release 0.3.0
+
+[docs/failover.md](../../docs/failover.md) summarizes these rules. The constants and exceptions are kept here.
+
+When one site's storage, its nodes or the link hold counters up, the controller suspends mirroring to that site, and the other one goes on in two disk groups:
+
+```text
+MIRRORING_SUSPENDED  Mirroring to site north is suspended: most of its disks took 212 ms or more, against 1 ms in site south
+```
+
+A site is suspended when all three conditions have held for 3 s. A gap cancels a quarter of its length, so recurring harm adds up.
+
+| Condition | Threshold |
+|---|---|
+| Counters are harmed | A counter is refused, or a tenth of their commits take over 250 ms. |
+| The site or the link is to blame | Its delay is over 50 ms, or 20 ms while counters are refused, and [8 times its peer's](../../docs/failover.md#comparison-with-peers). A disk's delay is the age of its oldest operation, a node's is its round trip inside the site, and a backlog is the age of unacknowledged data, less the round trip. |
+| The other site can serve alone | It has a current copy of every volume and commit log and two working disk groups, and it is neither full nor drained. |
+
+So sites that are equally overloaded stay mirrored, and so does a slow site whose counters are on time, which status names as `SITE_SLOW`. For a slow link, the site that would
+lose a [link cut](../../docs/failover.md#reachability) is suspended. Unless the cause is storage, its nodes refuse record calls, so that its clients move to the other site.
+
+| Stage | The site | It ends |
+|---|---|---|
+| Suspended | Takes no writes, and keeps its data. | When its probes have been fast for the [backoff](../../docs/failover.md#returning-to-service). |
+| On trial | Rejoins the volumes in 20 steps, and catches up. It is in no commit log and owns nothing, so no commit waits for it. | Once it has caught up, and has been without blame for 8 s, it returns. After 0.75 s with a delay over 250 ms, it is suspended again. In between it gets no further volumes. |
+| Returned | Rejoins the commit logs, and fails back. | For the first 8 s, 0.75 s of harm suspend it again. |
+
+A site also returns through these stages if most of its disks were evicted one by one while counters were harmed, or if a backlog of 3 s ended as a link cut.
+A suspended site is without blame only while its delay is also below 125 ms or twice its peer's, whatever the load of the machines.
+An automatic suspension ends at once when the other site has fewer than two working disk groups.
+[`twinstore site suspend` and `site resume`](../../docs/maintenance.md#drains-tokens-and-keyspaces) do the same on request.

@@ -45,3 +45,28 @@ The audit's refusals were not reproduced in six labs before or after the change,
 
 `FinishedScansLeaveNoSnapshots` failed once when timing shifted. It was a leak: a renewal from one node arrived after another node's final lease, and kept the snapshot for 65 s. ce12e37 ignores such
 a renewal. Over 300 seeds the test fails 223 times without that check, and never with it.
+
+## The rules in release 0.3.0
+
+[docs/architecture.md](../../docs/architecture.md) summarizes these rules. The constants and exceptions are kept here.
+
+A replicated snapshot is read from copies that are not owners where possible. Owners run the rounds of multi-volume scans
+in slices between other work, and read the disks at batch priority, except for 8 reads of counters on each disk. A counter's replies do not share a connection with reports'. A page token carries a digest of the keys and versions returned so far, which
+lets a scan [move to a new snapshot](../../docs/api.md#scan).
+
+An aggregate counts the stored cells on the disk's thread, in reads of up to 16,384 records or 2 MiB, from 64 volumes at once. Its page token holds the totals and each volume's next key.
+
+A copy that restarts or joins after the pin gets the snapshot from one that has it, once it is in sync. It captures its own records, and fetches the snapshot's
+version of each record that the log has written since the pin into a scratch area of its disk. That takes one read per changed record at batch priority, and needs the
+holder's log since the pin. Maintenance does not wait for it.
+
+Each page renews the snapshot's lease on every node. While the other site is unreachable, a scan may be reading there, so a node keeps the snapshots from before that moment. They count
+against no limit, and expire if one of the node's disks is 70% full or a volume has fewer than two in-sync copies in its site.
+
+| Limit | Value |
+|---|---|
+| Scans of several volumes per node | 32; 2 first pages run at once, and the others wait for up to half their timeout |
+| Owner snapshots per volume | 128; a new one evicts the oldest that is not being read |
+| Pending disk reads of a volume's owner snapshots | At 64, a new scan gets a busy reply; at 48 if it reads several volumes or is below counter priority |
+| Replicated snapshots per volume | 128, of which 32 are reserved for counter priority; beyond that a scan gets a busy reply. Those of first pages and finished scans do not count, and are dropped once 64 are newer. Those of unused partitions count only for partitioned scans, and a report's only for reports. |
+| Age of a report's snapshot at its first page | The request's timeout, plus at most 1 s when it shares another report's |
