@@ -58,9 +58,13 @@ This describes release 0.3.0. It stood in `docs/lab.md`, which keeps only what a
 Every option of `up` also applies. Each report states its scale: link rate = 10 Gb/s x data scale x time compression,
 where data scale = preloaded bytes / 30 TB. `--data-mb 3000 --link-mbit 200` is data scale 1/10,000 at compression 200.
 
+### small-sites
+
 Four nodes a site carry 2,000 tx/s, 20,000 Zipf lookups a second and 10 MB/s of photos on 20,000 connections. North is killed, and returns with `old-disks` or `empty-disks`.
 p99 must stay under 250 ms for transactions and 100 ms for lookups, in the whole run and in each phase but `failover`. The drill needs a limit of 41,000 open files (`ulimit -Hn`).
 The handshakes of the failback can saturate the default four generator threads, and raise p99. Use `--workload-threads 7`, with as many cores outside `--cpus`.
+
+### sick-site
 
 Modelled disks, 20 MB and 570 tx/s, which is 170% of the registry's peak load per node. Each scenario degrades North or the link for 10 s plus `--duration` (30 s), and then heals it.
 In each, 99.9% of the counter transactions must succeed from 10 s after the fault and while North returns, and status must name the cause unless every volume has its copies.
@@ -72,6 +76,8 @@ In each, 99.9% of the counter transactions must succeed from 10 s after the faul
 | `failed-25` to `failed-100` | That percentage of North's disks fail. |
 | `link-300` to `link-0` | Limits the link to that percentage of its measured load. |
 
+### silent-loss
+
 Modelled disks and a scrub interval of 30 s. The drill samples the status every 20 ms and checks each copy count against its own fault
 log: a failure must show within 1 s, and corruption within one scrub interval. A disk is made idle by pausing the load for 4 s.
 Each site needs two disks more than its copies, in enough groups. `--correctness-only` skips the time limits, the webhook and the order of repair.
@@ -80,6 +86,8 @@ Each site needs two disks more than its copies, in enough groups. `--correctness
 |---|---|
 | `three-disks` | An idle disk fails, a second is corrupted, and a third fails; they share volumes. A volume on its last copy must be critical and reach a webhook. With two copies per site the failures overlap, and every last copy must be repaired before half of the other degraded volumes. With one, each failure waits for full redundancy. |
 | `unread-corruption` | An idle disk is corrupted, so only scrubbing can find it. |
+
+### Overload
 
 These drills test [admission control](../../docs/admission.md). `overload`, `deferred-work`, `surge` and `retry-storm` first measure capacity in a closed loop, on a separate cluster without admission
 control, and set their rates from it. They use 2 nodes per site with 2 modelled disks each. A node is pinned to one CPU; in
