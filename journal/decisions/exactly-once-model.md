@@ -77,3 +77,43 @@ The seed numbers in this file are from the earlier mixture.
 | 6,000 seeds that all have the workload | 2 failed, both through the model's mistake about an excluded record |
 
 The first planted removals took between 1 and 170 seeds each. The rarest was a replaced restore that goes on writing.
+
+## The rules in release 0.3.0
+
+[docs/simulation.md](../../docs/simulation.md) summarizes these rules. The constants and exceptions are kept here.
+
+### What a seed does
+
+1. Start 2 to 4 nodes per site with 1 or 2 disks each, 1 or 2 copies per site, 1 to 6 volumes and five controllers.
+   From seed 4,000,000, a third have seven, and in another third an operator adds, moves and removes controllers and pins their quorum amid the faults.
+   From seed 8,500,000, 3 in 11 have up to 3 nodes on a machine, which usually fail together, and an operator suspends and splits machines. No volume may count as fully redundant with one machine in a site.
+   From seed 8,000,000, half of them [split](../../docs/growth.md) keyspaces amid the faults.
+   Three seeds in four commit through partners. One in five limits commit logs and volumes to a few kilobytes of waiting writes. From seed 1,000,000, two in five [stage](../../docs/architecture.md#large-values) even small values.
+2. For 4 to 14 simulated seconds, run 3 to 8 clients on a few hot keys under overlapping faults. The clients get, put,
+   delete, add, check conditions, transfer, scan, resend old transactions, and call `GetTransaction` and `GetStatus`.
+   From seed 1,000,000, odd seeds add the [exactly-once workload](../../docs/simulation.md#exactly-once), and even ones run only that.
+   From seed 8,000,000, odd seeds also run transaction functions that get and scan a few tags, and reports on shared snapshots.
+   From seed 9,000,000, two in three send half of their commits as bulk loads.
+3. Heal everything, and [declare destroyed data lost](../../docs/maintenance.md#declare-disks-lost) where a volume has one reopened copy left. Require progress, full redundancy, `HEALTH_OK` and identical replicas.
+4. In a quarter of the seeds, add one lasting fault, such as a lost site, and require a commit within 30 s.
+   In 3%, move every volume about 140 times while no disk flushes, and require recovery from a blackout.
+5. Read every key, and run the history checker.
+
+About one seed in eight destroys a site amid other faults, so writes may have been acknowledged in that site alone. If full
+redundancy then does not return within 30 s of healing, steps 3 and 4 are skipped, and reads in step 5 may fail. Every other check stays on.
+
+### The exactly-once workload
+
+Seeds from 1,000,000 run each of their transactions many times, and check every answer against the [rule for transaction ids](../../docs/api.md#transaction-ids).
+
+| Part | What varies |
+|---|---|
+| Name | An outcome key of the application's or the library's choice, or the keyspace. Some transactions share an id or an outcome key. |
+| Rerun | Three variants of the mutations, over one to three keyspaces; plain commits and the transaction helper, whose function may fail; old and new attempt numbers; six tokens with different prefixes |
+| Other calls | Lookups by name and by mutated key, aborts, undos, and copies of requests that arrive up to 4 s late |
+| Backups and restores | Of a prefix, a key range, a keyspace or everything; replacing or keeping records; in parallel, paused, killed and repeated |
+| Expiry | In multiples of 4, a day lasts 4.3 s, and two disks in three drop expired outcomes. |
+
+`sim/exactly_once_model.h` reads no stored outcome. Each transaction has its own keys, and a key's value names the variant that wrote it, so the writes in the commit logs
+give each transaction's true state at every moment. A commit must find none of its earlier writes in effect, and a reply must be true at some moment of its call.
+`failed_precondition` needs a cause, such as a partial or unfinished restore. After healing, every interrupted restore must complete.

@@ -157,3 +157,51 @@ Each disk looks for garbage every 2 seconds, or as rarely as once a minute if th
 An open scan or backup keeps the records of only the volumes that it reads.
 The log keeps deleted values within its retention; of those of 32 KiB or more, at most half of the free space. A file system that cannot punch holes frees
 only files whose values are all dead; ext4 and XFS can.
+
+## The rules in release 0.3.0
+
+[docs/formats.md](../../docs/formats.md) summarizes these rules. The constants and exceptions are kept here.
+
+### The log
+
+A segment is filled with zeros before use, or reuses a trimmed segment's file (`*.free`) under a new salt. It is written with `O_DIRECT | O_DSYNC`. Sizes double from 256 KiB up to an
+eighth of the log retention, at most 32 MiB. A segment grows beyond its size if its successor is not ready.
+
+A frame is one group commit. It is recovered whole or not at all. A commit log's entries go into the next frame. Those of other volumes wait up to 40 ms to share one, and
+a frame takes about 512 KiB of them at most.
+
+If the extents average less than 8 KiB, as on a lightly loaded disk, the segment is rewritten 5 s after it is sealed: its records are grouped by volume, and the applied entries of commit logs are dropped.
+A segment whose index is missing or damaged, such as one of an earlier release, is scanned, and rewritten likewise after its first read.
+
+A segment beyond the retention is trimmed once all its entries are applied and flushed to the cells. Each new segment flushes a share of the volumes, so trimming seldom waits. If some stay unapplied for 0.5 s, as in a rebuild, the manifest drops
+the other runs, and the file is then replaced atomically by one without their entries.
+
+The log keeps as many bytes of values as its retention, and at most half of the disk's free space. All volumes start new files after an eighth of that. To release an older file, the manifest drops the volume's entries
+through the last one that refers to it, once the cells have flushed them. The envelope `TWINVALS` in `log-values/last-indexes` has that index (8) after each finished file's number (8). Without it, the volume's last index counts.
+
+### The cells
+
+The cells have no write-ahead log: after a crash, replicas apply the log again from the applied index. Writes wait in memory as sorted runs. When a disk's write buffer is nearly full, its largest
+generation is flushed. The buffer is at most 128 MiB, and 1/128 of the capacity. A copy that serves reads also keeps single cells of up to 8 KiB in the node's block cache, as they are read or written.
+
+A flush of 512 KiB or more whose records follow all stored ones gives them a table of their own, which goes to the last level.
+A flush is atomic. It syncs a table with the next ingestion count, an outcome file and `state.next`, ingests the table into RocksDB, and renames `state.next` to `state`. Opening takes the state whose count
+matches the tables. After a failed flush, the generation accepts no other until the disk is reopened. Table indexes and filters are partitioned, and each table has a whole-file checksum in RocksDB's `MANIFEST`.
+
+A disk runs one compaction at a time, the most urgent of all its generations. Four flushes are merged into the first level, each level is a tenth of the next, and a table has 1/512 of the capacity, at most 32 MiB.
+A compaction works a quarter of the time, and without pauses once it is twice overdue or space is low. A key range in which a scan skips 4,000 deletions is compacted too.
+A node logs `write stall` while a generation has 20 tables in level 0.
+
+Each flush writes its outcomes to a file `outcomes-NUMBER.sst`, a RocksDB table that belongs to no database. A later file overrides an earlier one. The oldest file is deleted once all its
+timestamps are below the expiry timestamp in the cluster map, which hourly samples keep [`storage.outcome_retention_h`](../../docs/settings.md) behind. Beyond 96 files, the 48 consecutive ones with the fewest bytes are merged.
+
+Every copy keeps a Bloom filter of each file's checksums in memory, and a copy that serves reads has one more for all files. Together they take 2 to 10 bytes per outcome.
+
+A copy of a volume travels as chunks. The target writes them into tables, outcome files and value files, past the write buffer and the page cache, and adds those to the generation
+every 4 to 64 MiB. It links the value files of its old copy, and frees nothing in them until that is dropped. Chunks are not stored.
+
+### Migration
+
+The disk serves at once. New writes go to the generation's own directory, and a read that finds nothing there continues in the old database. Meanwhile the old cells are moved in key order, 4 MiB at a time and at most half of the time.
+Each step is one flush, so a crash repeats only that step. Value files stay where they are. Behind the migration, old tables are deleted and holes are punched into blob files, so it needs room for only a few tables.
+It waits, with a warning in the node's log, while the disk is over 98% full. Until a volume is migrated, its uncached reads always take a disk thread, its deleted small records free no space, and its size omits the blobs of format 2.
