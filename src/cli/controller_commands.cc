@@ -80,8 +80,7 @@ void print_evidence(const ProcessConfig& config, const wire::ControlReply& reply
     }
     const wire::SupervisorState& state = status->state();
     fmt::print(kRow, controller.name(), site, describe_member(*status), state.generation(),
-               status->applied_index() > 0 ? status->applied_index() : status->log_index(),
-               state.map_revision(),
+               std::max(status->applied_index(), status->log_index()), state.map_revision(),
                state.has_winner_site() ? get_site_name(topology, state.winner_site()) : "-");
     if (!status->reason().empty()) reasons += fmt::format("{}: {}\n", controller.name(), status->reason());
   }

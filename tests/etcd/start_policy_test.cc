@@ -166,15 +166,24 @@ TEST(StartPolicyTest, BareMajorityResumesOnlyIfEveryLogIsTrusted) {
   EXPECT_EQ(decide_action(evidence, 0), StartAction::kResume);
 }
 
-// Known issue U11. The link is cut, and controller 2 has logged the latest entry without applying it.
-TEST(StartPolicyTest, RestartBesideThreeLaggingMembersIsExpectedToNeedAConfirmation) {
+// The link is cut, and no running member has applied the latest entry.
+TEST(StartPolicyTest, RestartBesideThreeLaggingMembersDependsOnTheirLogs) {
   StartEvidence evidence =
       make_evidence({kRunningBehind, kRunningBehind, kRunningBehind, kRestarted, kRestarted}, 1);
-  for (const PeerId id : {3, 4})
-    ASSERT_EQ(decide_action(evidence, id), StartAction::kWait) << "the bug is fixed: require kResume";
-  evidence.present[3].add_confirmed_attempts(evidence.present[3].attempt_id());
-  ASSERT_EQ(decide_action(evidence, 3), StartAction::kResume);
-  GTEST_SKIP() << "expected failure: five controllers run, and a quorum needs confirm-restart";
+  for (const PeerId id : {3, 4}) EXPECT_EQ(decide_action(evidence, id), StartAction::kWait);
+  StartEvidence confirmed = evidence;
+  confirmed.present[3].add_confirmed_attempts(confirmed.present[3].attempt_id());
+  EXPECT_EQ(decide_action(confirmed, 3), StartAction::kResume);
+
+  for (const PeerId id : {0, 1}) evidence.present[id].set_log_index(10);
+  for (const uint64_t log_index : {10, 20}) {
+    evidence.present[2].set_log_index(log_index);
+    EXPECT_EQ(decide_action(evidence, 3), StartAction::kResume);
+  }
+  // Member 3 may have committed entry 21 with member 2 and the absent one, before a rollback.
+  evidence.present[2].set_log_index(21);
+  evidence.present.erase(kWitnessId);
+  EXPECT_EQ(decide_action(evidence, 3), StartAction::kWait);
 }
 
 TEST(StartPolicyTest, ConfirmationAppliesOnlyToTheNamedAttempts) {
@@ -237,11 +246,42 @@ TEST(StartPolicy, FourMembersResumeWithoutOneThatCannotRun) {
   for (const PeerId id : {0, 3}) EXPECT_EQ(decide_action(evidence, id), StartAction::kResume);
 }
 
-TEST(StartPolicy, StalledMemberWithTheLatestLogNeverYields) {
+TEST(StartPolicy, StalledMemberWithEntriesThatMayBeCommittedNeverYields) {
   StartEvidence evidence =
       make_evidence({kRestarted, kRestartedBehind, kRestartedBehind, kRestartedBehind, kRestartedBehind});
   evidence.present[0].set_resume_duration_ms(kResumeStallMillis);
-  EXPECT_EQ(decide_action(evidence, 0), StartAction::kResume);
+  // It and one rolled-back member are no quorum.
+  EXPECT_EQ(decide_action(evidence, 3), StartAction::kResume);
+
+  StartEvidence committed = evidence;
+  committed.present[0].set_log_commit_index(11);
+  StartEvidence with_absent_member = evidence;
+  with_absent_member.present.erase(kWitnessId);
+  StartEvidence with_empty_member = evidence;
+  with_empty_member.present[kWitnessId].clear_log_index();
+  for (const StartEvidence& variant : {committed, with_absent_member, with_empty_member}) {
+    EXPECT_EQ(decide_action(variant, 0), StartAction::kResume);
+    EXPECT_EQ(decide_action(variant, 3), StartAction::kWait);
+  }
+}
+
+// Member 3 is leaving, so etcd needs either two of the first three, or three of four.
+TEST(StartPolicy, OutdatedVoterResumesOnlyIfItCannotBeElected) {
+  StartEvidence evidence =
+      make_evidence({kRestarted, kRestartedBehind, kRestartedBehind, kRestartedBehind, kAbsent});
+  for (auto& [id, status] : evidence.present) {
+    status.mutable_state()->mutable_voters()->Truncate(3);
+    status.mutable_state()->set_leaving_voter(3);
+    status.mutable_state()->set_voter_record_index(9);
+    status.set_log_commit_index(id == 3 ? 8 : 9);
+  }
+  EXPECT_EQ(decide_action(evidence, 3), StartAction::kWait);
+  evidence.present[3].set_log_index(9);
+  for (const PeerId id : {0, 1, 3}) EXPECT_EQ(decide_action(evidence, id), StartAction::kResume);
+  EXPECT_EQ(decide_action(evidence, 2), StartAction::kWait);
+
+  // Its log may be from when it was the only voter.
+  for (auto& [id, status] : evidence.present) status.mutable_state()->set_generation(2);
   EXPECT_EQ(decide_action(evidence, 3), StartAction::kWait);
 }
 

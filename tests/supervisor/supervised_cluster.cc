@@ -176,6 +176,15 @@ bool SupervisedCluster::has_requested_voters() {
          });
 }
 
+bool SupervisedCluster::has_empty_voter() const {
+  return std::ranges::any_of(model_.get_committed_store().members, [&](const auto& member) {
+    const auto has_log = [&](const ControllerProcess& controller) {
+      return controller.machine->wal.member_id == member.first && !controller.machine->wal.entries.empty();
+    };
+    return !member.second.is_learner && std::ranges::none_of(controllers_, has_log);
+  });
+}
+
 void SupervisedCluster::start_commit(ControllerIndex index) {
   wire::MapUpdate update;
   update.set_revision(get_committed_revision() + 1);

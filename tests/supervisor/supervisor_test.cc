@@ -20,6 +20,18 @@ const Indexes kFive = {kNorth1, kNorth2, kSouth1, kSouth2, kWitness1};
 const Indexes kSeven = {kNorth1, kNorth2, kSouth1, kSouth2, kWitness1, kWitness2, kWitness3};
 const Indexes kPinned = {kNorth1, kNorth2, kSouth1};
 
+// The machines fail in turn, so `survivors` log an entry of the leader that the others lack.
+void restart_after_blackout(SupervisedCluster& cluster, const Indexes& controllers,
+                            const Indexes& survivors) {
+  for (const ControllerIndex index : controllers) {
+    if (std::ranges::count(survivors, index) == 0) cluster.kill_controllers({index});
+  }
+  for (const ControllerIndex index : survivors) cluster.start_commit(index);
+  cluster.run_for(20ms);
+  cluster.kill_controllers(controllers);
+  cluster.start_controllers(controllers);
+}
+
 template <size_t kWitnessCount>
 class SupervisorTest : public testing::Test, protected SupervisedCluster {
  protected:
@@ -48,6 +60,26 @@ class SupervisorTest : public testing::Test, protected SupervisedCluster {
     return wait_until([&] {
       const pid_t pid = get_supervisor(index).get_member_pid();
       return pid != 0 && pid != former_pid;
+    });
+  }
+
+  // The leading witness proposes an entry that does not reach `unreached`, and is killed as soon as it has
+  // committed it, or before it steps down. Afterwards only the link is cut.
+  void commit_with_cut_link(const Indexes& unreached) {
+    const Revision revision = get_committed_revision();
+    cut_network(kNorth, kSouth);
+    cut_network({kWitness1}, unreached);
+    start_commit(kWitness1);
+    std::ignore = wait_until([&] { return get_committed_revision() > revision; }, kEtcdElectionTimeout / 2);
+    kill_controllers({kWitness1});
+    heal_network();
+    cut_network(kNorth, kSouth);
+  }
+
+  [[nodiscard]] bool wait_for_record(ControllerIndex index, const std::vector<size_t>& voter_counts) {
+    return wait_until([&] {
+      return std::ranges::equal(list_configurations(get_status(index).state()), voter_counts, {},
+                                &VoterSet::size);
     });
   }
 };
@@ -165,6 +197,44 @@ TEST_F(OneWitnessTest, QuorumReturnsDuringALinkCutAfterTheWitnessAndOthersRestar
   }
 }
 
+// The witness leads during a link cut, and stops before the others have applied its last entry.
+TEST_F(OneWitnessTest, LeaderResumesDuringALinkCutWithAnEntryThatNoOtherMemberApplied) {
+  for (const Indexes& unreached : {kNorth, kFive}) {
+    ASSERT_TRUE(move_leadership(kWitness1) && commit_revision(kWitness1));
+    commit_with_cut_link(unreached);
+    start_controllers({kWitness1});
+    ASSERT_NO_FATAL_FAILURE(expect_map_survives({kWitness1}));
+    heal_network();
+    ASSERT_NO_FATAL_FAILURE(expect_map_survives(kFive));
+  }
+}
+
+// Only the logs of South's running members show that the witness has lost an entry.
+TEST_F(OneWitnessTest, RolledBackLeaderDoesNotResumeWithoutAnEntryThatNoOtherMemberApplied) {
+  ASSERT_TRUE(move_leadership(kWitness1) && commit_revision(kWitness1));
+  const Revision revision = get_committed_revision();
+  save_image(kWitness1);
+  commit_with_cut_link(kNorth);
+  ASSERT_GT(get_committed_revision(), revision);
+  restore_image(kWitness1);
+  start_controllers({kWitness1});
+  expect_stopped({kWitness1}, "a majority lacks log entries");
+  heal_network();
+  expect_map_survives(kFive);
+}
+
+// North's leader still runs, so the entry that it has not applied is not committed.
+TEST_F(OneWitnessTest, WitnessReturnsDuringALinkCutWithoutTheLastEntryOfARunningLeader) {
+  ASSERT_TRUE(move_leadership(kNorth1));
+  kill_controllers({kWitness1});
+  ASSERT_TRUE(commit_revision(kNorth1));
+  cut_network(kNorth, kSouth);
+  start_commit(kNorth1);
+  run_for(5s);
+  start_controllers({kWitness1});
+  expect_map_survives({kWitness1});
+}
+
 // The statuses of the killed controllers still say that they vote.
 TEST_F(OneWitnessTest, RemovalRightAfterTwoFailuresWaitsForThem) {
   ASSERT_TRUE(move_leadership(kNorth1));
@@ -188,6 +258,32 @@ TEST_F(OneWitnessTest, FormerVotersDoNotResumeOnTheirOldData) {
   expect_stopped({kNorth2, kSouth1, kSouth2, kWitness1}, "1 reachable members hold data and a quorum is 2");
   start_controllers({kNorth1});
   expect_map_survives(kPinned);
+}
+
+// Two of the three remaining voters lack the witness's last entry, which no quorum can have committed.
+TEST_F(OneWitnessTest, BlackoutEndsIfOnlyTheLeavingVoterHasTheLastEntry) {
+  ASSERT_TRUE(move_leadership(kWitness1));
+  request_voters(kPinned);
+  ASSERT_TRUE(wait_for_record(kNorth1, {3, 4}));
+  run_for(50ms);
+  restart_after_blackout(*this, kFive, {kWitness1});
+  for (const ControllerIndex index : kPinned)
+    ASSERT_LT(get_status(index).log_index(), get_status(kWitness1).log_index());
+  ASSERT_TRUE(wait_until([&] { return has_requested_voters(); })) << describe_members();
+}
+
+// etcd needs three of four votes, and the two that lack the leader's last entry must not both run.
+TEST_F(OneWitnessTest, BlackoutEndsIfTheLeavingVoterMissedItsAnnouncement) {
+  ASSERT_TRUE(move_leadership(kNorth1));
+  request_voters(kPinned);
+  ASSERT_TRUE(wait_for_record(kNorth1, {4}));
+  signal_member(kWitness1, SIGSTOP);
+  ASSERT_TRUE(wait_for_record(kNorth2, {3, 4}));
+  restart_after_blackout(*this, kFive, {kNorth1});
+  ASSERT_LT(get_status(kWitness1).log_commit_index(), get_status(kNorth1).state().voter_record_index());
+  for (const ControllerIndex index : {kNorth2, kSouth1})
+    ASSERT_LT(get_status(index).log_index(), get_status(kNorth1).log_index());
+  ASSERT_TRUE(wait_until([&] { return has_requested_voters(); })) << describe_members();
 }
 
 TEST_F(ThreeWitnessTest, AnyControllerReturnsEmptyOrRolledBackWhileASiteIsDown) {
@@ -214,6 +310,52 @@ TEST_F(ThreeWitnessTest, FiveEndABlackoutAndFourNeedAConfirmation) {
   start_controllers({kWitness3});
   expect_map_survives({kSouth1, kSouth2, kWitness1, kWitness2, kWitness3});
 }
+
+class RandomBlackoutTest : public testing::TestWithParam<uint64_t> {};
+
+// Blackouts at or soon after the records of a change, while one member may hang. Odd seeds roll one back.
+TEST_P(RandomBlackoutTest, MapNeverForksAndChangesCompleteWithoutAnOperator) {
+  const uint64_t seed = GetParam();
+  SupervisedCluster cluster(seed % 4 < 2 ? 1 : 3, seed);
+  sim::Random& random = cluster.get_random();
+  const Indexes& controllers = cluster.get_first_controllers();
+  const ControllerIndex damaged = random.choose(controllers);
+  ASSERT_TRUE(cluster.move_leadership(random.choose(controllers)));
+  for (const Indexes& voters : {kPinned, controllers}) {
+    cluster.request_voters(voters);
+    for (int step = 0; step < 40 && !cluster.has_requested_voters(); ++step) {
+      const ControllerIndex observer = random.choose(controllers);
+      const uint64_t record_index = cluster.get_status(observer).state().voter_record_index();
+      const bool has_progressed = cluster.wait_until([&] {
+        return cluster.get_status(observer).state().voter_record_index() > record_index ||
+               cluster.has_requested_voters();
+      });
+      ASSERT_EQ(cluster.get_violation(), "") << cluster.describe_members();
+      if (!has_progressed && seed % 2 == 1) return;
+      if (!has_progressed) {
+        // Known issue U11: the blackout has interrupted a replacement.
+        ASSERT_TRUE(cluster.has_empty_voter()) << cluster.describe_members();
+        ASSERT_THAT(cluster.describe_members(), HasSubstr("confirm-restart"));
+        fmt::print("seed {} needs a confirmation\n", seed);
+        ASSERT_EQ(cluster.confirm_action(kNorth1, Request::ACTION_CONFIRM_RESTART), "");
+        ASSERT_TRUE(cluster.wait_until([&] { return cluster.has_requested_voters(); }))
+            << cluster.describe_members();
+        break;
+      }
+      if (random.draw_chance(0.3)) cluster.save_image(damaged);
+      if (random.draw_chance(0.3)) cluster.signal_member(random.choose(controllers), SIGSTOP);
+      if (random.draw_chance(0.4)) continue;
+      cluster.run_for(random.draw_logarithmic_duration(1ms, 400ms));
+      restart_after_blackout(cluster, controllers, {random.choose(controllers), random.choose(controllers)});
+      if (seed % 2 == 0 || random.draw_chance(0.5)) continue;
+      cluster.kill_controllers({damaged});
+      cluster.restore_image(damaged);
+      cluster.start_controllers({damaged});
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomBlackoutTest, testing::Range<uint64_t>(0, 32));
 
 class RandomFaultTest : public testing::TestWithParam<uint64_t> {};
 
@@ -271,7 +413,8 @@ TEST_P(RandomFaultTest, MapNeverForksAndChangesCompleteAfterCrashes) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::Range<uint64_t>(0, 80));
 // Each of these has left a change without a quorum.
-INSTANTIATE_TEST_SUITE_P(FailedSeeds, RandomFaultTest, testing::Values(724, 1502, 1514, 1658));
+INSTANTIATE_TEST_SUITE_P(FailedSeeds, RandomFaultTest,
+                         testing::Values(724, 1502, 1514, 1658, 10100642, 10100790));
 
 }  // namespace
 }  // namespace twinstore

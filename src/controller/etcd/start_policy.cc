@@ -17,9 +17,15 @@ bool is_verified(const Status* status) { return status->phase() == wire::MEMBER_
 
 bool is_stalled(const Status* status) { return status->resume_duration_ms() >= kResumeStallMillis; }
 
+// A verified member reports the end of its log only once it has lost its leader. Until then, an entry that it
+// has not applied is either uncommitted or applied by that leader.
+bool has_known_log(const Status* status) {
+  return !is_verified(status) || status->log_index() >= std::max<uint64_t>(status->applied_index(), 1);
+}
+
 // The member's log is known to reach this index.
 uint64_t get_progress(const Status* status) {
-  return is_verified(status) ? status->applied_index() : status->log_index();
+  return has_known_log(status) ? status->log_index() : status->applied_index();
 }
 
 using Statuses = std::vector<const Status*>;
@@ -68,11 +74,15 @@ struct Census {
     return std::ranges::all_of(configurations, std::bind_front(is_majority, std::cref(members)));
   }
 
+  [[nodiscard]] Statuses list_voters_with_data() const {
+    Statuses members = holders;
+    members.insert(members.end(), outdated.begin(), outdated.end());
+    return members;
+  }
+
   // Whether every past quorum has a member that is present, and the holders may be enough for the next one.
   [[nodiscard]] bool can_form_quorum() const {
-    Statuses present = holders;
-    present.insert(present.end(), outdated.begin(), outdated.end());
-    return is_quorum(present) &&
+    return is_quorum(list_voters_with_data()) &&
            std::ranges::any_of(configurations, std::bind_front(is_majority, std::cref(holders)));
   }
 
@@ -86,11 +96,12 @@ struct Census {
 
   uint64_t generation;
   std::vector<VoterSet> configurations;
-  // The members that hold data, and the voters among them that may run on it.
+  // The members that hold data, and the voters among them whose logs reach the record.
   Statuses sources;
   Statuses holders;
   // The other voters among them. Their logs are from before the record, so they may know a smaller quorum, in
-  // which they could win without the latest log. They still show that they took part in no later quorum.
+  // which they could win without the latest log. They show that they took part in no later quorum, and may
+  // vote.
   Statuses outdated;
   // The members that belong to a quorum now.
   Statuses live;
@@ -133,73 +144,120 @@ const char* find_resume_rule(const StartEvidence& evidence, const Census& census
 // Whether the log of `status` ends at the applied index of `running` with an entry that may have been
 // overwritten, because it is of an earlier term and not known to be committed.
 bool may_have_diverged(const Status* status, const Status* running) {
-  return !is_verified(status) && is_verified(running) && status->log_index() == running->applied_index() &&
-         status->log_term() < running->term() && status->log_commit_index() < status->log_index();
+  return has_known_log(status) && !has_known_log(running) &&
+         status->log_index() == running->applied_index() && status->log_term() < running->term() &&
+         status->log_commit_index() < status->log_index();
 }
 
-// Whether the log of `status` is not the latest among `members`; at least one is. Restarted members are
-// compared as in a Raft election, term first, because a former leader may have a longer log that was never
-// committed.
+// Whether the log of `status` is not the latest among `members`; at least one is. Known logs are compared as
+// in a Raft election, term first, because a former leader may have a longer log that was never committed.
 bool is_lagging(const Status* status, const std::vector<const Status*>& members) {
   const auto get_last_entry = [](const Status* member) {
-    return std::tuple(!is_verified(member), member->log_term(), member->log_index());
+    return std::tuple(has_known_log(member), member->log_term(), member->log_index());
   };
-  const Status* latest_restarted = std::ranges::max(members, {}, get_last_entry);
-  if (!is_verified(status) && get_last_entry(status) < get_last_entry(latest_restarted)) return true;
+  const Status* latest_known = std::ranges::max(members, {}, get_last_entry);
+  if (has_known_log(status) && get_last_entry(status) < get_last_entry(latest_known)) return true;
   return std::ranges::any_of(members, [&](const Status* member) {
-    return may_have_diverged(status, member) || ((is_verified(member) || member == latest_restarted) &&
+    return may_have_diverged(status, member) || ((!has_known_log(member) || member == latest_known) &&
                                                  get_progress(member) > get_progress(status));
   });
 }
 
-// Whether a quorum of `voters` lacks entries that another of them holds. South wins a link cut, and the only
-// witness is rolled back: all five are present, yet North and the witness would fork the map.
-bool can_elect_stale_leader(const std::vector<const Status*>& voters, const Census& census) {
-  Statuses lagging = voters;
-  std::erase_if(lagging, [&](const Status* status) { return !is_lagging(status, voters); });
-  return std::ranges::any_of(census.configurations, [&](const VoterSet& configuration) {
-    const size_t lagging_count = count_members(lagging, configuration);
-    return lagging_count > 0 && lagging_count + count_members(census.joining, configuration) >=
-                                    get_quorum_size(configuration.size());
+// Whether the log of `status` is known to end no later than that of `other`.
+bool ends_no_later(const Status* status, const Status* other) {
+  return has_known_log(status) && has_known_log(other) &&
+         std::pair(status->log_term(), status->log_index()) <=
+             std::pair(other->log_term(), other->log_index());
+}
+
+// Whether another holder has an entry that `status` lacks and that may be committed. Of the members that are
+// known to lack the entry, only a rolled-back one can have acknowledged it.
+bool is_stale(const Status* status, const Census& census) {
+  if (!is_lagging(status, census.holders)) return false;
+  Statuses lacking;
+  for (const Status* member : census.list_voters_with_data()) {
+    if (std::max(member->log_commit_index(), member->applied_index()) > get_progress(status)) return true;
+    if (ends_no_later(member, status)) lacking.push_back(member);
+  }
+  return std::ranges::any_of(census.configurations, [&](const VoterSet& voters) {
+    return voters.size() - count_members(lacking, voters) + 1 >= get_quorum_size(voters.size());
   });
 }
 
-// The members that run during a resumption: those that never stopped, then the restarted ones with the
-// latest logs, up to exactly a quorum. A leader then needs the vote of the latest log. If all started
-// together, a rolled-back member and two lagging ones could elect a leader that lacks committed entries.
-std::vector<const Status*> select_voters(const Census& census) {
-  std::vector<const Status*> voters = census.holders;
-  std::ranges::stable_sort(voters, std::greater(), [](const Status* status) {
+// Whether an outdated member would get no vote from `members`. It then cannot win, whichever voters it knows,
+// unless it knows only itself, as at the start of a generation after a forced recovery.
+bool is_unelectable(const Status* status, const Statuses& members, const Census& census) {
+  return census.generation == 1 && census.joining.empty() &&
+         std::ranges::all_of(members, [&](const Status* member) {
+           return member == status || (ends_no_later(status, member) && !ends_no_later(member, status));
+         });
+}
+
+// Whether `members` could elect a leader that lacks a committed entry. South wins a link cut, and the only
+// witness is rolled back: all five are present, yet North and the witness would fork the map.
+bool can_elect_stale_leader(const Statuses& members, const Census& census) {
+  Statuses stale;
+  for (const Status* status : members) {
+    const bool is_outdated = std::ranges::count(census.outdated, status) > 0;
+    if (is_outdated && !is_unelectable(status, members, census)) return true;
+    if (is_outdated || is_stale(status, census)) stale.push_back(status);
+  }
+  // Such a leader needs the vote of a member that has lost the entry.
+  const auto is_intact = [](const Status* status) {
+    return status->is_log_trusted() && has_known_log(status);
+  };
+  if (census.joining.empty() && std::ranges::all_of(stale, is_intact)) return false;
+  return std::ranges::any_of(census.configurations, [&](const VoterSet& configuration) {
+    const size_t stale_count = count_members(stale, configuration);
+    return stale_count > 0 && stale_count + count_members(census.joining, configuration) >=
+                                  get_quorum_size(configuration.size());
+  });
+}
+
+// The voters that can run, in the order in which they resume: those that never stopped, then the latest logs.
+Statuses rank_candidates(const Census& census) {
+  Statuses candidates = census.holders;
+  std::ranges::copy_if(census.outdated, std::back_inserter(candidates),
+                       std::not_fn(&Status::needs_replacement));
+  std::ranges::stable_sort(candidates, std::greater(), [](const Status* status) {
     return std::tuple(is_verified(status), status->log_term(), status->log_index());
   });
+  // Unless it has the latest log, a stalled member yields to the next one, and so does the changing voter.
+  std::ranges::stable_sort(candidates, {}, [&](const Status* status) {
+    const bool can_yield = !is_verified(status) && is_lagging(status, census.holders);
+    return std::tuple(std::ranges::count(census.outdated, status),
+                      can_yield && is_stalled(status) ? status->resume_duration_ms() : 0,
+                      can_yield && !census.configurations.front().contains(status->controller()));
+  });
+  return candidates;
+}
+
+// The members that run during a resumption.
+struct Selection {
+  Statuses members;
+  // Otherwise they may be too few, and each further member could elect a stale leader.
+  bool is_sufficient = false;
+};
+
+// Takes candidates up to exactly a quorum, so that a leader needs the vote of the latest log. If all started
+// together, a rolled-back member and two lagging ones could elect a leader that lacks committed entries.
+Selection select_members(const Census& census, bool is_rollback_excluded) {
   // A selected member may have been removed from etcd's membership just before it stopped.
-  if (std::ranges::any_of(voters, is_stalled) && !can_elect_stale_leader(voters, census)) return voters;
-  // If they cannot all run, a stalled member yields to the next one, unless it has the latest log.
-  std::ranges::stable_sort(voters, {}, [&](const Status* status) {
-    return is_stalled(status) && is_lagging(status, census.holders) ? status->resume_duration_ms() : 0;
-  });
+  const bool needs_all =
+      std::ranges::any_of(census.holders, is_stalled) && !can_elect_stale_leader(census.holders, census);
   // Running members that are a quorum by count are partitioned from each other, and need one more.
-  const size_t running_count = std::ranges::count_if(voters, is_verified);
-  const auto select_quorum = [&](const Statuses& candidates, const auto& is_enough) {
-    Statuses selected;
-    for (const Status* status : candidates) {
-      if (selected.size() > running_count && is_enough(selected)) break;
-      selected.push_back(status);
-    }
-    return selected;
-  };
-  Statuses selected = select_quorum(voters, std::bind_front(&Census::is_quorum, &census));
-  if (census.configurations.size() == 1 || !can_elect_stale_leader(selected, census)) return selected;
-  // A quorum of both configurations may hold a stale quorum of one. A quorum of the smaller one starts first
-  // then, and catches up even if etcd turns out to need another member.
-  const VoterSet& certain_voters = census.configurations.front();
-  std::erase_if(voters, [&](const Status* status) {
-    return !certain_voters.contains(status->controller()) && !is_verified(status) &&
-           is_lagging(status, census.holders);
-  });
-  Statuses smaller =
-      select_quorum(voters, [&](const Statuses& members) { return is_majority(members, certain_voters); });
-  return census.is_quorum(smaller) || std::ranges::none_of(census.holders, is_stalled) ? smaller : selected;
+  const size_t running_count = std::ranges::count_if(census.holders, is_verified);
+  Selection selection;
+  Statuses& members = selection.members;
+  for (const Status* status : rank_candidates(census)) {
+    if (selection.is_sufficient && !needs_all) break;
+    members.push_back(status);
+    const bool is_exempt =
+        is_verified(status) || (is_rollback_excluded && std::ranges::count(census.holders, status) > 0);
+    if (!is_exempt && can_elect_stale_leader(members, census)) members.pop_back();
+    selection.is_sufficient = members.size() > running_count && census.is_quorum(members);
+  }
+  return selection;
 }
 
 Result<> check_quorum_is_lost(const Census& census) {
@@ -268,7 +326,7 @@ StartDecision decide_start(const StartEvidence& evidence) {
                         "are lost run `twinstore controller recover`",
                         census.holders.size(), census.get_quorum())};
   }
-  if (std::ranges::count(census.holders, &self) == 0) {
+  if (std::ranges::count(census.list_voters_with_data(), &self) == 0) {
     return {StartAction::kWait, "this member holds no current data, and joins once the others have a quorum"};
   }
   const char* rule = find_resume_rule(evidence, census);
@@ -277,18 +335,18 @@ StartDecision decide_start(const StartEvidence& evidence) {
             "the members that are absent or empty may have held a later map; start an absent one, or run "
             "`twinstore controller confirm-restart`"};
   }
-  std::vector<const Status*> voters = select_voters(census);
-  if (std::ranges::count(voters, &self) == 0) {
+  auto [members, is_sufficient] = select_members(census, is_confirmed(evidence));
+  const bool is_selected = std::ranges::count(members, &self) > 0;
+  if (!is_selected && is_sufficient)
     return {StartAction::kWait, "members with a later or equal log resume first"};
-  }
   // A member that has yielded still votes until its process stops.
-  for (const Status* status : census.holders) {
+  for (const Status* status : census.list_voters_with_data()) {
     if (status->phase() == wire::MEMBER_PHASE_RESUMING && is_lagging(&self, census.holders) &&
-        std::ranges::count(voters, status) == 0) {
-      voters.push_back(status);
+        std::ranges::count(members, status) == 0) {
+      members.push_back(status);
     }
   }
-  if (can_elect_stale_leader(voters, census) && !is_confirmed(evidence)) {
+  if (!is_selected || (can_elect_stale_leader(members, census) && !is_confirmed(evidence))) {
     return {StartAction::kWait,
             "a majority lacks log entries that another member holds; restore the network between the "
             "running members, or run `twinstore controller confirm-restart`"};

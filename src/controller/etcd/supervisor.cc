@@ -160,10 +160,11 @@ wire::SupervisorStatus EtcdSupervisor::make_status() const {
   status.set_controller(id_);
   status.set_attempt_id(attempt_id_);
   *status.mutable_state() = directory_->get_state();
-  status.set_log_term(wal_.log_term);
-  status.set_log_index(wal_.log_index);
-  status.set_log_member_id(wal_.member_id);
-  status.set_log_commit_index(wal_.commit_index);
+  const EtcdWalSummary& wal = member_ && member_->phase == wire::MEMBER_PHASE_VERIFIED ? member_->wal : wal_;
+  status.set_log_term(wal.log_term);
+  status.set_log_index(wal.log_index);
+  status.set_log_member_id(wal.member_id);
+  status.set_log_commit_index(wal.commit_index);
   status.set_term(std::max(wal_.term, member_ ? member_->status.term : 0));
   status.set_needs_replacement(needs_replacement_);
   status.set_is_log_trusted(is_log_trusted_);
@@ -209,6 +210,7 @@ void EtcdSupervisor::run_tick() {
   } else if (directory_->get_state().is_recovering()) {
     advance_recovery();
   } else {
+    update_running_wal(collector_.add_relayed_statuses(now, evidence));
     supervise_verified_member(evidence);
   }
 
@@ -272,6 +274,22 @@ void EtcdSupervisor::supervise_verified_member(const StartEvidence& evidence) {
   spdlog::warn("killing the etcd member, which has served no read for {} s", kHangTimeout / 1s);
   // A later tick sees the exit. Waiting for it here would block this process on a hung disk.
   member_->process->send_signal(SIGKILL);
+}
+
+// A leader that has stopped may have committed entries that this member has logged and not applied, and may
+// come back without them. So a member that is to resume needs the end of this one's log. The read blocks, and
+// is repeated only when a controller appears, disappears or restarts.
+void EtcdSupervisor::update_running_wal(const StartEvidence& evidence) {
+  bool has_stopped_member = false;
+  bool has_leader = false;
+  for (const auto& [id, status] : evidence.present) {
+    has_stopped_member |= status.phase() != wire::MEMBER_PHASE_VERIFIED && status.log_index() > 0;
+    has_leader |= status.has_quorum() || (status.phase() == wire::MEMBER_PHASE_VERIFIED &&
+                                          status.member_id() == member_->last_leader_id);
+  }
+  const std::string code = has_stopped_member && !has_leader ? make_evidence_code(evidence) : "";
+  if (std::exchange(member_->wal_evidence_code, code) == code) return;
+  member_->wal = code.empty() ? EtcdWalSummary() : host_.read_wal(directory_->get_etcd_path());
 }
 
 void EtcdSupervisor::consider_start(const StartEvidence& evidence) {
@@ -374,6 +392,7 @@ void EtcdSupervisor::poll_status() {
   client_.get_status(kProbeTimeout, member_->lifetime.bind([this](const Result<EtcdMemberStatus>& status) {
     if (status) {
       member_->status = *status;
+      if (status->leader_id != 0) member_->last_leader_id = status->leader_id;
       member_->status_expires_at = runtime_.now() + kProbeValidity;
     }
     runtime_.schedule(kStatusInterval, member_->lifetime.bind([this] { poll_status(); }));

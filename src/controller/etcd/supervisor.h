@@ -62,6 +62,10 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
     Time next_summary_poll_at{};
     Time quorum_expires_at{};
     MapSummary summary;
+    uint64_t last_leader_id = 0;
+    // See update_running_wal(). `wal_evidence_code` is of the evidence that preceded the read.
+    EtcdWalSummary wal;
+    std::string wal_evidence_code;
     Time next_recovery_step_at{};
     // Counts ticks, not time, so that a pause of the whole machine is not taken for a hang.
     int64_t hung_tick_count = 0;
@@ -83,6 +87,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   void send_status(const StartEvidence& evidence);
   void supervise_unverified_member(const StartEvidence& evidence);
   void supervise_verified_member(const StartEvidence& evidence);
+  void update_running_wal(const StartEvidence& evidence);
   void consider_start(const StartEvidence& evidence);
   void handle_member_exit(int exit_code);
   void start_member(wire::MemberPhase phase, EtcdLaunch launch);
