@@ -56,6 +56,11 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   void handle_snapshot_transfer(const wire::SnapshotTransfer& transfer);
   // While set, a scrub has outvoted this owner's copy, and the map does not have the result yet.
   void set_verdict_pending(bool is_pending) { is_verdict_pending_ = is_pending; }
+  // For a copy that was just forked from `parent`: takes over the verdicts that the map does not have yet.
+  void inherit_verdicts(const HostedRecordVolume& parent) {
+    is_verdict_pending_ = parent.is_verdict_pending_;
+    scrub_before_verdict_ = parent.scrub_before_verdict_;
+  }
 
  private:
   [[nodiscard]] bool is_suspended() const { return is_outvoted_ || is_verdict_pending_; }

@@ -277,6 +277,8 @@ void VolumeHost::start_forks() { forks_.start_forks(std::bind_front(&VolumeHost:
 
 void VolumeHost::finish_fork(VolumeId parent, DiskId disk, const StoredVolume& child) {
   add_copy(disks_.at(disk), child);
+  as_record_volume(child.id, find_copy(child.id, disk))
+      ->inherit_verdicts(*as_record_volume(parent, find_copy(parent, disk)));
   const Time now = context_.runtime.now();
   unlisted_copies_[{child.id, disk}] = {now, now};
   // The tick starts to load the unapplied entries, which an owner needs.

@@ -125,6 +125,7 @@ void ReplicaScrubber::start_next_scrub() {
 
 void ReplicaScrubber::tick() {
   const Time now = context_.runtime.now();
+  copy_mismatches_to_children();
   send_verdicts();
   if (!scrub_) {
     if (now >= next_search_time_) start_next_scrub();
@@ -240,15 +241,33 @@ void ReplicaScrubber::record_result() {
   if (!result.has_majority()) return;
   for (const auto& [disk, copy] : scrub_->copies) {
     const bool has_passed = std::ranges::count(result.mismatched_disks(), disk) == 0;
-    if (!has_passed && disk == volume.config().owner()) {
-      listener_(scrub_->volume, true);
-    } else {
-      unconfirmed_verdicts_.push_back({.volume = scrub_->volume,
-                                       .disk = disk,
-                                       .call_id = context_.runtime.generate_random() | 1,
-                                       .send_time = context_.runtime.now(),
-                                       .expiry = context_.runtime.now() + kVerdictTimeout,
-                                       .passed_snapshot = has_passed ? scrub_->snapshot : 0});
+    add_verdict(volume, disk, has_passed ? scrub_->snapshot : 0);
+  }
+}
+
+void ReplicaScrubber::add_verdict(const wire::VolumeInfo& volume, DiskId disk, SnapshotId passed_snapshot) {
+  if (passed_snapshot == 0 && disk == volume.config().owner()) return listener_(volume.id(), true);
+  unconfirmed_verdicts_.push_back({.volume = volume.id(),
+                                   .disk = disk,
+                                   .call_id = context_.runtime.generate_random() | 1,
+                                   .send_time = context_.runtime.now(),
+                                   .expiry = context_.runtime.now() + kVerdictTimeout,
+                                   .passed_snapshot = passed_snapshot});
+}
+
+// A child has a greater id than its parent, so the loop reaches the results that it adds.
+void ReplicaScrubber::copy_mismatches_to_children() {
+  const ClusterMap& map = context_.map;
+  for (const auto& [parent, result] : unrecorded_results_) {
+    if (result.mismatched_disks().empty()) continue;
+    for (const VolumeId id : map.get_splits().get_children(parent)) {
+      const wire::VolumeInfo* child = map.find_volume(id);
+      if (child == nullptr || child->origin().epoch() <= result.epoch() ||
+          child->last_scrub().epoch() > result.epoch() || is_same_scrub(child->last_scrub(), result) ||
+          map.find_owner_node(id) != context_.node || !unrecorded_results_.try_emplace(id, result).second)
+        continue;
+      if (!result.has_majority()) continue;
+      for (const DiskId disk : result.mismatched_disks()) add_verdict(*child, disk, 0);
     }
   }
 }
@@ -282,6 +301,7 @@ void ReplicaScrubber::fill_heartbeat(wire::Heartbeat& heartbeat) const {
 
 void ReplicaScrubber::fill_report(wire::NodeReport& report) {
   const ClusterMap& map = context_.map;
+  copy_mismatches_to_children();
   std::erase_if(unrecorded_results_, [&](const auto& entry) {
     const auto& [volume, result] = entry;
     // A new owner finds the volume still due.

@@ -76,6 +76,10 @@ class ReplicaScrubber {
   void request_page(DiskId disk, Copy& copy);
   void send_leases(Duration duration);
   void record_result();
+  // `passed_snapshot` is 0 if the copy on `disk` is outvoted.
+  void add_verdict(const wire::VolumeInfo& volume, DiskId disk, SnapshotId passed_snapshot);
+  // A volume can be split before the map has its result. Its children's copies have the compared cells too.
+  void copy_mismatches_to_children();
   void send_verdicts();
 
   const NodeContext& context_;

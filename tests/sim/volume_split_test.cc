@@ -1,6 +1,7 @@
 // Splits of volumes, and the rules S1 to S8 in docs/guarantees.md.
 #include <gmock/gmock.h>
 
+#include "cluster/outvoted_copy.h"
 #include "controller/etcd/recovered_map.h"
 #include "controller/feed_retention.h"
 #include "sim/loss_operator.h"
@@ -483,6 +484,58 @@ TEST_F(TwoCopySplitTest, UnlistedCopyForksOnceTheChildHasNoWorkingCopy) {
   get_cluster().get_disk(former).heal();
   EXPECT_TRUE(wait_until(
       [&] { return get_cluster().get_disk(former).get_image().cells.find_volume(kChild) != nullptr; }));
+}
+
+// One copy has another value of a key that goes to the child. The map gets the split, but not the result of
+// the scrub that has compared that copy just before.
+class SplitAfterScrubTest : public VolumeSplitTest {
+ protected:
+  void SetUp() override {
+    start_cluster({.nodes_per_site = 2, .groups_per_site = 2});
+    end_without_recovery();
+    ASSERT_TRUE(put_text("right", child_key_));
+    run_for(5s);
+  }
+
+  void alter_cell(DiskId id) {
+    Disk& disk = get_cluster().get_disk(id);
+    std::string cell = disk.get_visible_cells().find_volume(1)->generations.begin()->second.at(child_key_);
+    cell.back() ^= 1;
+    disk.alter_cell(1, child_key_, cell);
+  }
+
+  void expect_inherited_verdict(DiskId disk) {
+    ASSERT_TRUE(wait_until([&] { return is_outvoted(get_volume(kChild), disk); }));
+    EXPECT_LT(get_volume(kChild).last_scrub().epoch(), get_volume(kChild).origin().epoch());
+  }
+};
+
+TEST_F(SplitAfterScrubTest, ChildsCopyOnAnOutvotedMemberIsOutvoted) {
+  const DiskId member = get_south_member();
+  alter_cell(member);
+  // The result is reported once the member has confirmed it.
+  const auto is_verdict = [](const Message& message) { return message.scan_read().is_outvoted(); };
+  const auto verdict_count = count_messages(is_verdict);
+  const FaultId fault = hold_selected_messages(is_verdict);
+  ASSERT_TRUE(wait_until([&] { return *verdict_count > 0; }));
+  ASSERT_TRUE(start_split());
+  get_network().remove_fault(fault);
+  expect_inherited_verdict(member);
+}
+
+TEST_F(SplitAfterScrubTest, ChildOfAnOutvotedOwnerNeverServesItsCopy) {
+  const DiskId owner = get_owner();
+  ASSERT_TRUE(start_split());
+  // No node has the split yet, so the next scrub still compares the whole volume.
+  const FaultId fault = hold_messages(Message::kMapUpdate);
+  alter_cell(owner);
+  const auto verdict_count = count_messages([](const Message& message) {
+    return message.scan_read().volume() == 1 && message.scan_read().passed_snapshot_id() != 0;
+  });
+  ASSERT_TRUE(wait_until([&] { return *verdict_count > 0; }));
+  get_network().remove_fault(fault);
+  EXPECT_EQ(read_value(child_key_).text(), "right");
+  expect_inherited_verdict(owner);
 }
 
 class AutomaticSplitTest : public VolumeSplitTest {
