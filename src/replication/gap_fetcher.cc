@@ -8,15 +8,13 @@
 #include "cluster/repair_priority.h"
 #include "common/check.h"
 #include "replication/fetch_server.h"
+#include "replication/pacing/fetch_scheduler.h"
 
 namespace twinstore {
 namespace {
 
-// One event applies all entries of a reply. A chunk costs the event loop the same at any size.
+// One event applies all entries of a reply.
 constexpr size_t kEntryFetchBytes = 256 << 10;
-constexpr size_t kChunkFetchBytes = 2 << 20;
-// One is written while the next arrives. More would take permits from volumes that other threads can write.
-constexpr size_t kMaxStoredChunkCount = 2;
 // A source has read the next chunk ahead, so another takes over only if its queue is shorter by this much and
 // by half.
 constexpr Duration kSourceChangeMargin = 50ms;

@@ -77,6 +77,62 @@ TEST_F(FetchSchedulerTest, NearlyFullDiskReportsARedundantWaitingCopyWithoutDela
               ElementsAre(testing::Property(&wire::RepairReport::Copy::volume, 2)));
 }
 
+// On a disk of 200 MiB, each snapshot is estimated at 6%, unless a test lowers that.
+class SnapshotSpaceTest : public FetchSchedulerTest {
+ protected:
+  static constexpr uint64_t kPercentBytes = 2 << 20;
+
+  bool try_fetch_chunk(VolumeId volume, uint64_t used_percent, uint64_t remaining_percent = 6) {
+    request_permit({.volume = volume,
+                    .target = 1,
+                    .full_copy_count = full_copy_count_,
+                    .remaining_bytes = remaining_percent * kPercentBytes});
+    runtime.run_for(250ms);
+    return permits.extract(volume).mapped()->check_space(used_percent * kPercentBytes, 100 * kPercentBytes);
+  }
+
+  // The number of chunks in 20 s, which is longer than the wait that is reported.
+  int count_fetched_chunks(uint64_t used_percent) {
+    int chunk_count = 0;
+    for (int attempt = 0; attempt < 80; ++attempt) chunk_count += try_fetch_chunk(1, used_percent) ? 1 : 0;
+    return chunk_count;
+  }
+
+  bool is_out_of_space() { return !scheduler.make_report().out_of_space_copies().empty(); }
+
+  int full_copy_count_ = 2;
+};
+
+TEST_F(SnapshotSpaceTest, CopyIsGivenUpForItsMeasuredSpaceAndNotForItsEstimate) {
+  EXPECT_GT(count_fetched_chunks(89), 70);
+  EXPECT_FALSE(is_out_of_space());
+  EXPECT_FALSE(try_fetch_chunk(1, 92));
+  EXPECT_FALSE(is_out_of_space());
+  EXPECT_EQ(count_fetched_chunks(92), 0);
+  EXPECT_TRUE(is_out_of_space());
+}
+
+TEST_F(SnapshotSpaceTest, SnapshotThatMayNotFitTakesNoSpaceFromOneThatFits) {
+  for (int round = 0; round < 40; ++round) {
+    EXPECT_FALSE(try_fetch_chunk(1, 89));
+    EXPECT_TRUE(try_fetch_chunk(2, 89, 3));
+  }
+}
+
+TEST_F(SnapshotSpaceTest, OnlyOneSnapshotThatMayNotFitContinues) {
+  EXPECT_GT(count_fetched_chunks(89), 0);
+  for (int round = 0; round < 40; ++round) {
+    EXPECT_FALSE(try_fetch_chunk(2, 89));
+    EXPECT_TRUE(try_fetch_chunk(1, 89));
+  }
+}
+
+TEST_F(SnapshotSpaceTest, SnapshotThatMayNotFitLeavesTheSpaceToTheLogsOfALastCopy) {
+  full_copy_count_ = 1;
+  EXPECT_EQ(count_fetched_chunks(89), 0);
+  EXPECT_TRUE(is_out_of_space());
+}
+
 TEST_F(FetchSchedulerTest, YieldingKeepsLastCopiesAndOneFetchPerPath) {
   scheduler.set_yielding(true);
   request_chunks(1, 5, ResyncPath::kLink);

@@ -111,23 +111,33 @@ bool FetchScheduler::has_free_slot(const ResyncDemand& demand) const {
   return node_count < kMaxNodeFetchCount && disk_count < kMaxDiskFetchCount;
 }
 
-// A chunk is fetched only if its whole snapshot still fits, so concurrent snapshots cannot block each other.
+// A chunk is fetched if its whole snapshot still fits, so concurrent snapshots cannot block each other. But
+// `remaining_bytes` is the source's estimate. It includes the values that the stale copy already has, and
+// only another chunk corrects it. While no snapshot fits by its estimate, one therefore goes on while its
+// chunks fit.
 bool FetchScheduler::check_space(const ResyncDemand& demand, uint64_t used_bytes, uint64_t capacity_bytes) {
   if (demand.missing_entry_count || is_commit_log(demand.volume)) return true;
-  if (static_cast<double>(used_bytes + demand.remaining_bytes) <=
-      kMaxSnapshotFraction * static_cast<double>(capacity_bytes)) {
+  const auto has_room = [&](uint64_t bytes) {
+    return static_cast<double>(used_bytes + bytes) <=
+           kMaxSnapshotFraction * static_cast<double>(capacity_bytes);
+  };
+  if (has_room(demand.remaining_bytes)) {
     space_waits_.erase(demand.target);
     return true;
   }
   const Time now = runtime_.now();
   SpaceWait& wait = space_waits_[demand.target];
-  if (wait.volume == 0 || now - wait.check_time > kSpaceWaitExpiry) wait = {demand.volume, now, now};
+  if (wait.volume == 0 || now - wait.check_time > kSpaceWaitExpiry) wait = {demand.volume, now, now, now};
   if (wait.volume != demand.volume) return false;
   wait.check_time = now;
-  // Beside a last full copy, the logs of other copies may still complete this one.
-  if (demand.full_copy_count > 1 &&
-      static_cast<double>(used_bytes) > kMaxSpaceWaitFraction * static_cast<double>(capacity_bytes))
-    wait.start_time = now - kSpaceWaitReportDelay;
+  // Beside a last full copy, the logs of other copies may still complete this one, and need the space.
+  if (demand.full_copy_count <= 1) return false;
+  if (now - wait.start_time >= kSpaceWaitExpiry && has_room(kMaxStoredChunkCount * kChunkFetchBytes)) {
+    wait.progress_time = now;
+    return true;
+  }
+  if (static_cast<double>(used_bytes) > kMaxSpaceWaitFraction * static_cast<double>(capacity_bytes))
+    wait.progress_time = now - kSpaceWaitReportDelay;
   return false;
 }
 
@@ -187,7 +197,7 @@ wire::RepairReport FetchScheduler::make_report() const {
     }
   }
   for (const auto& [disk, wait] : space_waits_) {
-    if (wait.check_time - wait.start_time < kSpaceWaitReportDelay ||
+    if (wait.check_time - wait.progress_time < kSpaceWaitReportDelay ||
         runtime_.now() - wait.check_time > kSpaceWaitExpiry) {
       continue;
     }

@@ -10,6 +10,11 @@
 
 namespace twinstore {
 
+// A chunk costs the event loop the same at any size.
+inline constexpr size_t kChunkFetchBytes = 2 << 20;
+// One is written while the next arrives. More would take permits from volumes that other threads can write.
+inline constexpr size_t kMaxStoredChunkCount = 2;
+
 // Lets a node's replicas fetch in order of risk, a fixed number at a time on each path. The sources set the
 // rate. A fetch lasts until its data is stored, so a slow target disk holds up only its own copies.
 class FetchScheduler {
@@ -44,6 +49,8 @@ class FetchScheduler {
     VolumeId volume = 0;
     Time start_time{};
     Time check_time{};
+    // Of its latest chunk since then, or `start_time`.
+    Time progress_time{};
   };
 
   // Snapshot states first, since they are small and give the sizes. Then by risk and by priority. Ties go
