@@ -156,7 +156,7 @@ Result<> CellDatabase::write_batch(const StoreBatch& batch) {
   } else {
     std::shared_ptr<Generation> generation = generations_->find_generation(batch.space);
     if (!generation || generation == dropped) generation = generations_->create_generation(batch.space);
-    values_.release_range(volume, batch.dropped_generation);
+    changed_value_bytes_ += values_.release_range(volume, batch.dropped_generation);
     TWINSTORE_TRY_IO(add_cells(*generation, batch.cells.get(), std::move(header)));
     TWINSTORE_TRY_IO(check_result(generation->flush()));
     TWINSTORE_TRY_IO(generations_->replace_generations({dropped}, generation));
@@ -169,7 +169,7 @@ Result<> CellDatabase::write_batch(const StoreBatch& batch) {
 
 Result<> CellDatabase::remove_volume(VolumeId volume) {
   TWINSTORE_TRY_IO(generations_->replace_generations(generations_->list_generations(volume), nullptr));
-  values_.release_range(volume, std::nullopt);
+  changed_value_bytes_ += values_.release_range(volume, std::nullopt);
   cell_cache_->remove_volume(volume);
   expiring_keys_->remove_filters(volume, std::nullopt);
   update_compaction_debt();
@@ -189,7 +189,7 @@ Result<> CellDatabase::add_cells(Generation& generation, const CellList* cells,
   if (cells != nullptr && !cells->empty()) run = batch.build_run(*cells);
   TWINSTORE_TRY_IO(run);
   generation.add_rows(std::move(*run), std::move(header), batch.get_large_value_bytes());
-  written_value_bytes_ += batch.get_large_value_bytes();
+  changed_value_bytes_ += batch.get_large_value_bytes();
   return {};
 }
 

@@ -84,8 +84,9 @@ class CellDatabase {
   // See DiskHealth.
   [[nodiscard]] double get_compaction_debt() const { return compaction_debt_; }
   [[nodiscard]] bool is_migrating() const;
-  // The total size of the large values that were written. Each may have replaced another.
-  [[nodiscard]] uint64_t get_written_value_bytes() const { return written_value_bytes_; }
+  // The total size of the large values that may have become garbage: those of dropped generations, and one
+  // for each that was written, which may have replaced it.
+  [[nodiscard]] uint64_t get_changed_value_bytes() const { return changed_value_bytes_; }
   // Sets the timestamp below which expiring cells may be dropped.
   void set_expiry_timestamp(uint64_t expiry_timestamp) { expiry_timestamp_ = expiry_timestamp; }
   [[nodiscard]] uint64_t get_expiry_timestamp() const { return expiry_timestamp_; }
@@ -180,7 +181,7 @@ class CellDatabase {
   ValueCatalog values_;
   ReadPins read_pins_;
   std::atomic<uint64_t> expiry_timestamp_ = 0;
-  std::atomic<uint64_t> written_value_bytes_ = 0;
+  std::atomic<uint64_t> changed_value_bytes_ = 0;
   std::mutex debt_mutex_;
   std::atomic<double> compaction_debt_ = 0;
   std::atomic<bool> is_compaction_requested_ = true;

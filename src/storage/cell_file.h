@@ -17,10 +17,9 @@ struct CellFile {
   uint64_t number = 0;
   std::string path;
   uint64_t size = 0;
-  // Of the whole file, computed while it was written and stored in RocksDB's MANIFEST or the state.
+  // Of the whole file, computed while it was written and stored in RocksDB's MANIFEST or the state. Empty for
+  // a value file, whose values have a checksum each.
   std::string checksum;
-  // Set for a value file, whose values have a checksum each.
-  std::optional<CellSpace> value_space;
 };
 
 inline constexpr const char* kFileChecksumName = "XXH3";

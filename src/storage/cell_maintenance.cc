@@ -11,7 +11,7 @@ constexpr int kJobCount = 6;
 // A periodic search pauses for this many times as long as it took.
 constexpr int kPauseFactor = 50;
 constexpr Duration kMaxPause = 60s;
-// The reclaimer's pause ends once new large values have taken this share of the free space.
+// The reclaimer's pause ends once the garbage may have taken this share of the free space.
 constexpr uint64_t kFreeBytesPerUnsearchedByte = 16;
 constexpr Duration kCompactionPollInterval = 100ms;
 // The volumes are measured at least this often while the disk fills.
@@ -44,7 +44,7 @@ void CellMaintenance::reclaim_space() {
   executor_.execute(
       queue_, WorkClass::kResync,
       [reclaimer = reclaimer_, space = get_space_()] { return reclaimer->reclaim_space(space.used_bytes); },
-      [this, value_bytes = database_->get_written_value_bytes()](Duration search_time) {
+      [this, value_bytes = database_->get_changed_value_bytes()](Duration search_time) {
         schedule_reclamation(executor_.get_runtime().now() + std::min(search_time * kPauseFactor, kMaxPause),
                              value_bytes);
       });
@@ -52,7 +52,7 @@ void CellMaintenance::reclaim_space() {
 
 void CellMaintenance::schedule_reclamation(Time pause_end, uint64_t searched_value_bytes) {
   executor_.schedule(interval_, [this, pause_end, searched_value_bytes] {
-    const uint64_t unsearched_bytes = database_->get_written_value_bytes() - searched_value_bytes;
+    const uint64_t unsearched_bytes = database_->get_changed_value_bytes() - searched_value_bytes;
     const Duration remaining_pause = pause_end - executor_.get_runtime().now();
     if (remaining_pause <= 0ns || unsearched_bytes > get_space_().free_bytes / kFreeBytesPerUnsearchedByte)
       return reclaim_space();

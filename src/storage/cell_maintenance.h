@@ -31,7 +31,7 @@ class CellMaintenance {
 
  private:
   void reclaim_space();
-  // `searched_value_bytes` is CellDatabase::get_written_value_bytes() at the start of the last search.
+  // `searched_value_bytes` is CellDatabase::get_changed_value_bytes() at the start of the last search.
   void schedule_reclamation(Time pause_end, uint64_t searched_value_bytes);
   void advance_migration();
   void rebuild_filters();

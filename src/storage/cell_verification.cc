@@ -36,8 +36,7 @@ std::vector<CellFile> list_generation_files(const Generation& generation) {
       view->tables != nullptr ? view->tables->list_tables() : std::vector<CellFile>();
   for (const auto& file : *view->outcome_files) {
     const OutcomeFileInfo& info = file->get_info();
-    files.push_back(
-        {kOutcomeNumberBase + info.number, file->get_path(), info.size, info.checksum, std::nullopt});
+    files.push_back({kOutcomeNumberBase + info.number, file->get_path(), info.size, info.checksum});
   }
   for (CellFile& file : files) file.number += generation.get_id().directory_number << kDirectoryNumberShift;
   return files;
@@ -126,21 +125,23 @@ std::vector<CellFile> list_cell_files(CellDatabase& database) {
     for (const auto& [number, size] : sizes) {
       files.push_back({.number = kValueNumberBase + number,
                        .path = database.get_values().get_directory().get_file_path(space, number),
-                       .size = size,
-                       .value_space = space});
+                       .size = size});
     }
   }
   std::ranges::sort(files, {}, &CellFile::number);
+  files.erase(std::ranges::unique(files, {}, &CellFile::number).begin(), files.end());
   return files;
 }
 
 Result<> verify_cell_file(CellDatabase& database, const CellFile& file) {
-  if (!file.value_space) return database.check_result(verify_table(database, file));
-  const ReadPins::Pin pin(database.get_read_pins(), *file.value_space);
-  const std::unique_ptr<RowCursor> index =
-      database.create_cursor(*file.value_space, get_tag_range(kValueIndexTag));
-  return database.check_result(
-      verify_values(database, *file.value_space, *index, file.number - kValueNumberBase));
+  if (file.number < kValueNumberBase) return database.check_result(verify_table(database, file));
+  const ValueFileNumber number = file.number - kValueNumberBase;
+  for (const CellSpace space : database.get_values().list_file_spaces(number)) {
+    const ReadPins::Pin pin(database.get_read_pins(), space);
+    const std::unique_ptr<RowCursor> index = database.create_cursor(space, get_tag_range(kValueIndexTag));
+    TWINSTORE_TRY_IO(database.check_result(verify_values(database, space, *index, number)));
+  }
+  return {};
 }
 
 Result<> verify_generation(CellDatabase& database, Generation& generation) {

@@ -7,7 +7,8 @@
 
 namespace twinstore {
 
-// The tables, outcome files and value files in use, by ascending number.
+// The tables, outcome files and value files in use, by ascending number. A value file with several links is
+// listed once, because a pass resumes after a number.
 std::vector<CellFile> list_cell_files(CellDatabase& database);
 // Reads `file` from the device. Succeeds without reading if it was deleted since it was listed.
 Result<> verify_cell_file(CellDatabase& database, const CellFile& file);

@@ -303,7 +303,7 @@ std::vector<CellFile> TableSet::list_tables() {
   std::vector<CellFile> files;
   for (const std::vector<TableInfo>& level : *levels) {
     for (const TableInfo& table : level)
-      files.push_back({table.number, get_table_path(table.number), table.size, table.checksum, std::nullopt});
+      files.push_back({table.number, get_table_path(table.number), table.size, table.checksum});
   }
   return files;
 }

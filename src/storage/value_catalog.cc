@@ -199,15 +199,16 @@ bool ValueCatalog::release_key(CellSpace space, std::string_view key) {
   return true;
 }
 
-bool ValueCatalog::release_range(VolumeId volume, std::optional<uint32_t> generation) {
+uint64_t ValueCatalog::release_range(VolumeId volume, std::optional<uint32_t> generation) {
   const std::lock_guard lock(mutex_);
   const auto first = spaces_.lower_bound({volume, generation.value_or(0)});
   const auto last = spaces_.upper_bound({volume, generation.value_or(UINT32_MAX)});
+  uint64_t bytes = 0;
   for (auto state = first; state != last; ++state) {
     state->second.needs_scan = true;
-    state->second.scanned_bytes = state->second.added_bytes = 0;
+    bytes += std::exchange(state->second.scanned_bytes, 0) + std::exchange(state->second.added_bytes, 0);
   }
-  return first != last;
+  return bytes;
 }
 
 std::vector<CellSpace> ValueCatalog::list_changed_spaces() const {

@@ -71,8 +71,8 @@ class ValueCatalog {
   [[nodiscard]] bool has_values(CellSpace space) const;
   // Call before a key is overwritten or deleted. False if it certainly has no large value.
   bool release_key(CellSpace space, std::string_view key);
-  // Call before `generation` of `volume` is deleted, or all of them. False if none has large values.
-  bool release_range(VolumeId volume, std::optional<uint32_t> generation);
+  // Call before `generation` of `volume` is deleted, or all of them. Returns the size of their large values.
+  uint64_t release_range(VolumeId volume, std::optional<uint32_t> generation);
 
   // The generations whose index should be read again, because values may have died or many were added.
   [[nodiscard]] std::vector<CellSpace> list_changed_spaces() const;

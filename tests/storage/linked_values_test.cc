@@ -8,6 +8,7 @@
 #include "common/files.h"
 #include "disk/aligned_buffer.h"
 #include "storage/cell_ingester.h"
+#include "storage/cell_verification.h"
 #include "storage/log_format.h"
 #include "storage/space_reclaimer.h"
 #include "storage/value_log_files.h"
@@ -47,6 +48,49 @@ TEST_F(LinkedValuesTest, QuarantinedFileGetsNoHoleUntilItIsDeleted) {
   reclaim_space();
   EXPECT_LT(disk_.measure_file(find_files(directory_.get_path(), ".values").at(0))->used_bytes,
             3 * kPhotoBytes);
+}
+
+// A verification pass that is interrupted resumes after the number of its last file.
+TEST_F(LinkedValuesTest, VerificationOfOneFileNumberCoversAllItsLinks) {
+  constexpr CellSpace kChild{2, 77};
+  write_cells(0, 2, kPhotoBytes);
+  write_mutation(CellFork{kSpace, {.space = kChild, .header = "child"}});
+  write_cells(kSpace, {{make_key(0), std::nullopt}});
+  write_cells(kChild, {{make_key(1), std::nullopt}});
+  const std::vector<CellFile> files = list_cell_files(database_);
+  const CellFile& file = *std::ranges::find(files, files.back().number, &CellFile::number);
+  // Each of the two values is live in one link only.
+  for (const uint64_t offset : {kPhotoBytes / 2, 3 * kPhotoBytes / 2}) {
+    ASSERT_TRUE(verify_cell_file(database_, file));
+    flip_bit(file.path, offset);
+    EXPECT_FALSE(verify_cell_file(database_, file)) << "offset " << offset;
+    flip_bit(file.path, offset);
+  }
+}
+
+// These bytes end the reclaimer's pause, which can outlast the next snapshot's wait for their space (S7).
+TEST_F(LinkedValuesTest, ValuesOfDroppedCopiesCountAsChanged) {
+  for (const CellMutation& drop :
+       {CellMutation(StoreBatch{.space = {kSpace.volume, 2}, .dropped_generation = kSpace.generation}),
+        CellMutation(VolumeRemoval{kSpace.volume})}) {
+    write_cells(0, 4, kPhotoBytes);
+    reclaim_space();
+    const uint64_t searched_bytes = database_.get_changed_value_bytes();
+    write_mutation(drop);
+    EXPECT_EQ(database_.get_changed_value_bytes() - searched_bytes, 4 * kPhotoBytes);
+  }
+}
+
+// A migrated disk can keep such a generation for ever.
+TEST_F(LinkedValuesTest, EmptyPreviousGenerationKeepsNoDeletedValue) {
+  constexpr CellSpace kPrevious{kSpace.volume, kSpace.generation - 1};
+  write_mutation(StoreBatch{.space = kPrevious, .header = "old"});
+  write_cells(0, 1, kPhotoBytes);
+  write_cells(kSpace, {{make_key(0), std::nullopt}});
+  ASSERT_TRUE(database_.get_generations().find_generation(kPrevious));
+  ASSERT_EQ(find_files(directory_.get_path(), ".values").size(), 1);
+  reclaim_space();
+  EXPECT_EQ(find_files(directory_.get_path(), ".values").size(), 0);
 }
 
 TEST_F(LinkedValuesTest, CopyInheritsNoFileWhileTheLinkOfADiscardedCopyIsBeingDeleted) {
@@ -206,7 +250,8 @@ class LinkedValuesModelTest : public testing::TestWithParam<int> {
     return {};
   }
 
-  Result<> write_random_cells(VolumeId volume) {
+  // Like record_state(), with random cells on top of `state`.
+  StoreBatch record_random_cells(VolumeId volume, VolumeState state) {
     CellMap cells;
     for (uint64_t count = 1 + draw_below(5); count > 0; --count)
       cells[make_key(draw_below(kKeyCount))] = draw_below(3) == 0 ? CellValue() : draw_cell();
@@ -215,14 +260,17 @@ class LinkedValuesModelTest : public testing::TestWithParam<int> {
         if (file.volume == volume && draw_below(3) == 0) cells[make_key(draw_below(kKeyCount))] = cell;
       }
     }
-    VolumeState state = get_state(volume);
     for (const auto& [key, cell] : cells) {
       state.cells.erase(key);
       if (cell) state.cells[key] = *cell;
     }
     StoreBatch batch = record_state(volume, std::move(state));
     batch.cells = make_cell_list(cells);
-    return write_mutation(batch);
+    return batch;
+  }
+
+  Result<> write_random_cells(VolumeId volume) {
+    return write_mutation(record_random_cells(volume, get_state(volume)));
   }
 
   void cancel_copy(VolumeId volume) {
@@ -249,7 +297,8 @@ class LinkedValuesModelTest : public testing::TestWithParam<int> {
 
   // `state` is that of the generation that stays.
   Result<> drop_generation(CellSpace dropped, VolumeState state) {
-    StoreBatch batch = record_state(dropped.volume, std::move(state));
+    StoreBatch batch = draw_below(2) == 0 ? record_state(dropped.volume, std::move(state))
+                                          : record_random_cells(dropped.volume, std::move(state));
     batch.dropped_generation = dropped.generation;
     cancel_copy(dropped.volume);
     return write_mutation(batch);
