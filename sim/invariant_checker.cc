@@ -210,7 +210,7 @@ void InvariantChecker::add_committed(VolumeId volume, LogPosition position) {
     world_.report_violation("one history: volume {} committed {}/{} and {}/{} on different branches", volume,
                             known.epoch, known.index, position.epoch, position.index);
   } else if (measure_durability(volume, position) == v1::DURABILITY_UNSPECIFIED) {
-    world_.report_violation("durability: volume {} committed {}/{} before two disk groups had synced it",
+    world_.report_violation("durability: volume {} committed {}/{} before two failure domains had synced it",
                             volume, position.epoch, position.index);
   }
 }
@@ -220,9 +220,11 @@ v1::Durability InvariantChecker::measure_durability(VolumeId volume, LogPosition
   const auto entry = state.entries.find(position);
   if (entry == state.entries.end()) return v1::DURABILITY_UNSPECIFIED;
   std::set<std::string_view> groups;
+  std::set<MachineId> machines;
   std::array<bool, 2> has_site{};
   const auto add_disk = [&](DiskId disk) {
     groups.insert(map_.get_disk(disk).group());
+    machines.insert(map_.get_machines().get_machine(map_.get_disk(disk).node()));
     has_site.at(map_.get_disk_site(disk)) = true;
   };
   std::ranges::for_each(entry->second.disks, add_disk);
@@ -233,7 +235,8 @@ v1::Durability InvariantChecker::measure_durability(VolumeId volume, LogPosition
     }
   }
   if (has_site[0] && has_site[1]) return v1::DURABILITY_TWO_SITES;
-  return groups.size() >= 2 ? v1::DURABILITY_TWO_DISK_GROUPS : v1::DURABILITY_UNSPECIFIED;
+  return groups.size() >= 2 && machines.size() >= 2 ? v1::DURABILITY_TWO_DISK_GROUPS
+                                                    : v1::DURABILITY_UNSPECIFIED;
 }
 
 void InvariantChecker::check_acknowledgement(const std::string& transaction_id,

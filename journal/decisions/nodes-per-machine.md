@@ -20,7 +20,7 @@ Only the last was built. The others were judged from the [profile](commit-path-w
 
 ## What had to count machines
 
-Commits and recovery count disk groups, not nodes, so they did not change. By default a machine with several nodes lies in one group.
+Commits and recovery count disk groups, not nodes, so they did not change. By default a machine with several nodes lies in one group; [one that spans two](#a-machine-in-two-disk-groups) needed a rule of its own.
 
 | Rule | With nodes counted |
 |---|---|
@@ -32,6 +32,21 @@ Commits and recovery count disk groups, not nodes, so they did not change. By de
 | A stall of all disks of a node | One node's disks seemed to hang alone. |
 
 Each node weighs an equal share of its machine. With one node per machine every rule gives its former result, and the recorded seeds replay.
+
+## A machine in two disk groups
+
+A site with fewer machines than groups spreads each machine's disks over several groups. With the other site down, one machine could then hold both copies of a write, and its destruction lost that write.
+It happened when it was the last machine, or when the other site failed while a copy moved between its disks. Both were found by reading; the simulator's durability check counted only groups.
+
+| Option | Verdict |
+|---|---|
+| Refuse such topologies | Released clusters have them, and a disk's group cannot change. |
+| Count machines where an owner decides whether it may commit | Recovery skips a past configuration that could not commit. An operator can rename machines afterwards, and recovery would then skip one that did commit. |
+| Add a member on another machine, but keep writing on the last one | It fixes the move, and leaves the loss. |
+| **The controller never chooses two groups of a single machine** | Chosen. It adds a member on another machine, or keeps one group, in which nothing commits. Commits and recovery are unchanged. |
+
+The price: a site of two machines stops writing when one of them fails while the other site is down, as it always did with one group per machine.
+One function, `count_failure_domains()`, replaced the separate counts of groups in readiness, suspension, the winner of a link cut, status and placement.
 
 ## Which nodes share a machine
 

@@ -80,15 +80,6 @@ bool Placement::is_independent(DiskId disk, std::span<const DiskId> others) cons
   });
 }
 
-size_t Placement::count_groups(std::span<const DiskId> disks) const {
-  size_t count = 0;
-  for (size_t index = 0; index < disks.size(); ++index) {
-    count += std::ranges::none_of(
-        disks.first(index), [&](DiskId other) { return slots_[other].group == slots_[disks[index]].group; });
-  }
-  return count;
-}
-
 std::array<uint32_t, 2> Placement::count_site_machines(std::span<const DiskId> disks) const {
   std::array<uint32_t, 2> counts{};
   for (size_t index = 0; index < disks.size(); ++index) {

@@ -58,7 +58,6 @@ class Placement {
 
   // Whether `disk` shares neither a disk group nor a machine with any of `others`.
   [[nodiscard]] bool is_independent(DiskId disk, std::span<const DiskId> others) const;
-  [[nodiscard]] size_t count_groups(std::span<const DiskId> disks) const;
   // By SiteId. Two copies on one machine count once towards a volume's target.
   [[nodiscard]] std::array<uint32_t, 2> count_site_machines(std::span<const DiskId> disks) const;
 

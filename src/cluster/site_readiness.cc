@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/failure_domains.h"
 #include "cluster/outvoted_copy.h"
 
 namespace twinstore {
@@ -29,10 +30,8 @@ bool has_connected_quorum(const ClusterMap& map, const StatusEvidence& evidence,
 
 std::vector<std::string> list_storage_obstacles(const ClusterMap& map, SiteId site,
                                                 const std::set<DiskId>& up_disks) {
-  std::set<std::string_view> groups;
-  for (const DiskId disk : up_disks) {
-    if (map.get_disk_site(disk) == site) groups.insert(map.get_disk(disk).group());
-  }
+  std::set<DiskId> site_disks = up_disks;
+  std::erase_if(site_disks, [&](DiskId disk) { return map.get_disk_site(disk) != site; });
   size_t missing_count = 0;
   size_t missing_log_count = 0;
   size_t full_count = 0;
@@ -59,9 +58,9 @@ std::vector<std::string> list_storage_obstacles(const ClusterMap& map, SiteId si
   if (missing_log_count > 0)
     obstacles.push_back(fmt::format("it has no confirmed in-sync copy of {} of {} commit logs",
                                     missing_log_count, map.get_commit_logs().size()));
-  if (groups.size() < 2)
-    obstacles.push_back(
-        fmt::format("writes need 2 working disk groups, and it has {} confirmed", groups.size()));
+  if (const size_t domain_count = count_failure_domains(map, site_disks); domain_count < 2)
+    obstacles.push_back(fmt::format(
+        "writes need 2 working disk groups on different machines, and it has {} confirmed", domain_count));
   if (full_count > 0)
     obstacles.push_back(fmt::format("its disks of {} of {} volumes are full", full_count, volume_count));
   return obstacles;

@@ -5,6 +5,7 @@
 #include "cluster/controller_votes.h"
 #include "cluster/counter_service.h"
 #include "cluster/disk_history.h"
+#include "cluster/failure_domains.h"
 #include "cluster/feature_level.h"
 #include "cluster/generation.h"
 #include "cluster/health_findings.h"
@@ -278,10 +279,10 @@ class StatusBuilder {
       if (count > 0 || !has_unknown_member) (status.*setter)(count);
     };
     set_count(&v1::VolumeStatus::set_healthy_copies, healthy.size());
-    set_count(&v1::VolumeStatus::set_domain_count, placement_.count_groups(healthy));
+    set_count(&v1::VolumeStatus::set_domain_count, count_failure_domains(map_, healthy));
     set_count(&v1::VolumeStatus::set_site_count,
               std::ranges::count_if(site_copy_counts, [](uint32_t count) { return count > 0; }));
-    set_count(&v1::VolumeStatus::set_write_domain_count, placement_.count_groups(writable));
+    set_count(&v1::VolumeStatus::set_write_domain_count, count_failure_domains(map_, writable));
     set_count(&v1::VolumeStatus::set_survivable_failure_count, std::max(1U, status.domain_count()) - 1);
     if (!is_commit_log(volume.id())) limit_survivable_failures(status);
     const auto degraded = evidence_.degraded_durations.find(volume.id());

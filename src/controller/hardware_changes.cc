@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/failure_domains.h"
 #include "cluster/health_findings.h"
 #include "cluster/outvoted_copy.h"
 #include "cluster/placement.h"
@@ -217,12 +218,11 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
                                 const v1::ReplaceDiskRequest& request) {
   const Result<std::set<DiskId>> disks = select_disks(map, "disk", request.disk());
   if (!disks) return tl::unexpected(disks.error());
-  const Placement placement(map);
   const Result<> checked =
-      check_volumes(map, "would have in-sync copies in fewer than two disk groups",
+      check_volumes(map, "would have in-sync copies in fewer than two disk groups or machines",
                     [&](const wire::VolumeInfo& volume) {
                       return has_copy_on(map, volume, *disks) &&
-                             placement.count_groups(list_other_copies(volume, view, *disks)) < 2;
+                             count_failure_domains(map, list_other_copies(volume, view, *disks)) < 2;
                     })
           .and_then([&] { return check_former_copies(map, view, *disks); });
   if (!checked) return tl::unexpected(checked.error());

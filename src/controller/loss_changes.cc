@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "cluster/disk_history.h"
+#include "cluster/failure_domains.h"
 #include "cluster/generation.h"
 #include "cluster/health_findings.h"
 #include "cluster/map_outline.h"
@@ -28,13 +29,8 @@ enum class CopyState : uint8_t { kWorking, kMayReturn, kLost };
 // What the map says about the copies of one volume.
 class CopyEvidence {
  public:
-  CopyEvidence(const ClusterMap& map, const ClusterView& view, const Placement& placement,
-               const wire::VolumeInfo& volume)
-      : map_(map),
-        view_(view),
-        placement_(placement),
-        volume_(volume),
-        absent_disks_(list_absent_disks(map, volume)) {}
+  CopyEvidence(const ClusterMap& map, const ClusterView& view, const wire::VolumeInfo& volume)
+      : map_(map), view_(view), volume_(volume), absent_disks_(list_absent_disks(map, volume)) {}
 
   [[nodiscard]] CopyState get_disk_state(DiskId id) const {
     const wire::DiskInfo& disk = map_.get_disk(id);
@@ -129,16 +125,13 @@ class CopyEvidence {
   [[nodiscard]] bool check_committing_configs(
       const std::function<bool(const wire::VolumeConfig&)>& predicate) const {
     const auto check_config = [&](const wire::VolumeConfig& config) {
-      DiskList disks;
-      for (const wire::Member& member : config.members()) disks.push_back(member.disk());
-      return placement_.count_groups(disks) < 2 || predicate(config);
+      return !can_commit(map_, config) || predicate(config);
     };
     return check_config(volume_.config()) && std::ranges::all_of(volume_.history(), check_config);
   }
 
   const ClusterMap& map_;
   const ClusterView& view_;
-  const Placement& placement_;
   const wire::VolumeInfo& volume_;
   const std::set<DiskId> absent_disks_;
 };
@@ -276,10 +269,9 @@ bool can_serve_after_fences(const ClusterMap& map, const ClusterView& view, cons
     if (!is_fenced(disk, disk.uuid()) && view.disks[id].condition >= DiskCondition::kSuspect)
       working_disks.push_back(id);
   }
-  const Placement placement(map);
-  return placement.count_groups(working_disks) >= 2 &&
+  return count_failure_domains(map, working_disks) >= 2 &&
          std::ranges::all_of(map.get_all_volumes(), [&](const auto& entry) {
-           return CopyEvidence(next_map, view, placement, entry.second).is_recoverable();
+           return CopyEvidence(next_map, view, entry.second).is_recoverable();
          });
 }
 
@@ -364,10 +356,9 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   ClusterMap next_map;
   if (const Result<> applied = apply_rows(map, change.update, next_map); !applied)
     return tl::unexpected(applied.error());
-  const Placement placement(map);
   std::set<VolumeId> losing_volumes;
   for (const auto& [id, volume] : map.get_all_volumes()) {
-    const CopyEvidence evidence(next_map, view, placement, volume);
+    const CopyEvidence evidence(next_map, view, volume);
     if (evidence.has_in_sync_member()) continue;
     std::vector<wire::FormerCopy> retained_copies = list_former_copies(map, view, volume);
     std::erase_if(retained_copies, [&](const wire::FormerCopy& copy) {
@@ -412,12 +403,11 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
                                 const v1::AcceptLossRequest& request) {
   if (request.volumes().empty()) return make_error(ErrorCode::kInvalidArgument, "volumes is empty");
   AdminChange change{.event_code = "DATA_LOSS_ACCEPTED"};
-  const Placement placement(map);
   std::set<VolumeId> ids(request.volumes().begin(), request.volumes().end());
   for (const VolumeId id : ids) {
     const wire::VolumeInfo* volume = map.find_volume(id);
     if (volume == nullptr) return make_error(ErrorCode::kNotFound, "there is no volume {}", id);
-    const CopyEvidence evidence(map, view, placement, *volume);
+    const CopyEvidence evidence(map, view, *volume);
     // The operator may choose another disk if the first choice cannot be used.
     const bool is_salvaging = evidence.has_unfinished_salvage() && !request.disk().empty();
     if (evidence.has_in_sync_member() || (evidence.is_covered(CopyState::kWorking) && !is_salvaging))
@@ -429,7 +419,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   }
   // No salvaged volume opens before every commit log serves.
   for (const auto& [id, log] : map.get_commit_logs()) {
-    const CopyEvidence evidence(map, view, placement, log);
+    const CopyEvidence evidence(map, view, log);
     if (ids.contains(id) || evidence.has_in_sync_member() || evidence.is_covered(CopyState::kWorking))
       continue;
     if (evidence.find_returning_disk() != 0) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "cluster/failure_domains.h"
 #include "cluster/outvoted_copy.h"
 #include "cluster/status.h"
 #include "controller/volume_size.h"
@@ -84,6 +85,7 @@ class MemberSelector {
         !add_second_domain(RequiredRoom::kLog))
       add_second_domain(RequiredRoom::kNone);
     if (!is_settled) keep_equally_slow_copies();
+    if (count_domains() < 2) keep_one_disk_group();
     if (!is_log()) set_log_only_flags();
     return {std::move(members_), lacks_room_, shed_disk};
   }
@@ -101,7 +103,9 @@ class MemberSelector {
   [[nodiscard]] bool is_usable(const Copy& copy) const {
     return copy.is_in_sync && !is_outvoted(volume_, copy.disk);
   }
-  [[nodiscard]] size_t count_domains() const { return context_.placement.count_groups(get_disks(members_)); }
+  [[nodiscard]] size_t count_domains() const {
+    return count_failure_domains(context_.map, get_disks(members_));
+  }
 
   [[nodiscard]] bool is_log() const { return is_commit_log(volume_.id()); }
   [[nodiscard]] size_t count_site_members(SiteId site) const {
@@ -240,7 +244,7 @@ class MemberSelector {
       if (is_usable(copy) && is_in_service(copy.disk)) full_disks.push_back(copy.disk);
     }
     // Otherwise commits need the returning copy as their second failure domain.
-    if (context_.placement.count_groups(full_disks) < 2) return;
+    if (count_failure_domains(context_.map, full_disks) < 2) return;
     erase_members([&](const Copy& copy) {
       return is_short_of_space(copy) &&
              !context_.space.has_sync_slot(copy.disk, volume_.id(), copy.is_member && !copy.is_log_only);
@@ -431,7 +435,7 @@ class MemberSelector {
            !is_filled_above(*view.report, copy.is_member ? kMaxCopyFraction : kMaxLogStartFraction);
   }
 
-  // Nothing commits in one disk group (C11), so any working disk of another group is better than none.
+  // Nothing commits in one failure domain (C11), so any working disk of another is better than none.
   bool add_second_domain(RequiredRoom room) {
     if (members_.empty()) return false;
     const auto get_copy = [&](DiskId disk) {
@@ -442,14 +446,16 @@ class MemberSelector {
     const auto get_cost = [&](DiskId disk) {
       const bool is_suspect =
           service_ == DiskCondition::kUp && get_view(disk).condition == DiskCondition::kSuspect;
-      if (get_slot(disk).group == first.group || (!is_in_service(disk) && !is_suspect)) return -1;
+      if (!is_in_service(disk) && !is_suspect) return -1;
+      DiskList disks = get_disks(members_);
+      disks.push_back(disk);
+      if (count_failure_domains(context_.map, disks) < 2) return -1;
       if (room == RequiredRoom::kCopy && (get_view(disk).is_full || !can_complete(get_copy(disk)))) return -1;
       if (room == RequiredRoom::kLog && !can_take_log(get_copy(disk))) return -1;
       const auto copy = std::ranges::find(copies_, disk, &Copy::disk);
       const int data_cost = copy == copies_.end() ? (get_view(disk).is_filling || is_draining(disk) ? 3 : 2)
                                                   : (copy->is_member ? 0 : 1);
-      return (get_view(disk).is_full ? 16 : 0) + (is_suspect ? 8 : 0) +
-             (get_slot(disk).machine == first.machine ? 4 : 0) + data_cost;
+      return (get_view(disk).is_full ? 16 : 0) + (is_suspect ? 8 : 0) + data_cost;
     };
     // A copy within the site spares the link. A log in the other site keeps the writes in two sites.
     const SiteId other_site = 1 - first.site;
@@ -462,6 +468,14 @@ class MemberSelector {
       return true;
     }
     return false;
+  }
+
+  // Members in two disk groups of one machine would commit (M1). The others become stale, and keep their
+  // data.
+  void keep_one_disk_group() {
+    const auto best = std::ranges::find_first_of(copies_, members_, {}, &Copy::disk, &Copy::disk);
+    if (best == copies_.end()) return;
+    erase_members([&](const Copy& copy) { return get_slot(copy.disk).group != get_slot(best->disk).group; });
   }
 
   // Starts to move one copy off a disk that is draining, filling or overloaded, or whose room another volume

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "cluster/failure_domains.h"
 #include "cluster/outvoted_copy.h"
 #include "common/check.h"
 
@@ -166,19 +167,17 @@ SiteId choose_favoured_site(const ClusterMap& map) {
     for (const SiteId site : {0U, 1U})
       (is_commit_log(id) ? log_counts : volume_counts)[site] += has_copy[site] ? 1 : 0;
   }
-  std::array<size_t, 2> disk_counts{};
-  std::array<std::set<std::string_view>, 2> groups;
+  std::array<std::vector<DiskId>, 2> up_disks;
   for (const auto& [id, disk] : map.get_disks()) {
-    if (disk.state() != wire::DISK_STATE_UP) continue;
-    ++disk_counts[map.get_disk_site(id)];
-    groups[map.get_disk_site(id)].insert(disk.group());
+    if (disk.state() == wire::DISK_STATE_UP) up_disks[map.get_disk_site(id)].push_back(id);
   }
   const auto rank = [&](SiteId site) {
     const bool is_drained = settings.has_drained_site() && settings.drained_site() == site;
-    const bool can_write = groups[site].size() >= 2 && 2 * volume_counts[site] > map.get_volumes().size();
+    const bool can_write =
+        count_failure_domains(map, up_disks[site]) >= 2 && 2 * volume_counts[site] > map.get_volumes().size();
     const bool is_pinned = settings.has_quorum_pin() && settings.quorum_pin().site() == site;
     return std::tuple(log_counts[site], can_write, volume_counts[site], is_pinned, !is_drained,
-                      disk_counts[site], settings.preferred_site() == site);
+                      up_disks[site].size(), settings.preferred_site() == site);
   };
   return rank(1) > rank(0) ? 1 : 0;
 }

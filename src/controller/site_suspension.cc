@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cluster/failure_domains.h"
 #include "cluster/site_condition.h"
 #include "cluster/site_readiness.h"
 #include "controller/admin_checks.h"
@@ -41,9 +42,7 @@ AdminChange plan_resumption(const ClusterMap& map, SiteId site, bool skips_trial
 }  // namespace
 
 bool can_write_alone(const ClusterMap& map, const ClusterView& view, SiteId site) {
-  std::set<std::string_view> groups;
-  for (const DiskId disk : list_up_disks(map, view, site)) groups.insert(map.get_disk(disk).group());
-  return groups.size() >= 2;
+  return count_failure_domains(map, list_up_disks(map, view, site)) >= 2;
 }
 
 std::vector<std::string> list_suspension_obstacles(const ClusterMap& map, const ClusterView& view,

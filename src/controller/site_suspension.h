@@ -8,7 +8,7 @@
 // The conditions of suspending mirroring to a site, and the operator's command that does so.
 namespace twinstore {
 
-// Whether `site` has disks that are up in two disk groups.
+// Whether `site` has disks that are up in two failure domains.
 bool can_write_alone(const ClusterMap& map, const ClusterView& view, SiteId site);
 
 // Why the other site could not serve every volume without `site`; empty if it could.

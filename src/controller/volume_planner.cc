@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "cluster/disk_history.h"
+#include "cluster/failure_domains.h"
 #include "cluster/generation.h"
 #include "cluster/outvoted_copy.h"
 #include "cluster/status.h"
@@ -96,15 +97,13 @@ bool is_recovery_possible(const PlanContext& context, const wire::VolumeInfo& vo
   for (int index = volume.history_size(); index >= 0; --index) {
     const wire::VolumeConfig& config =
         index == volume.history_size() ? volume.config() : volume.history(index);
-    DiskList disks;
-    for (const wire::Member& member : config.members()) disks.push_back(member.disk());
     EvidenceTally tally = tally_members(context.map, context.view, config);
     if (std::ranges::any_of(config.members(),
                             std::bind_front(is_log_in_memory, std::cref(context), volume.id())))
       tally.add_unchanged_member();
     // A configuration in one disk group committed nothing (C11), but its members may hold all earlier
     // entries.
-    if (context.placement.count_groups(disks) < 2) {
+    if (!can_commit(context.map, config)) {
       if (tally.has_available_member() && !is_history_full) return true;
       continue;
     }
@@ -296,7 +295,7 @@ void record_progress(const PlanContext& context, RowEditor& row, const wire::Vol
            (stale.last_full_epoch() == 0 && context.view.disks[stale.disk()].is_filling);
   };
   if (std::ranges::any_of(row.get().stale(), is_unneeded) &&
-      context.placement.count_groups(list_working_in_sync_disks(context.view, row.get())) >= 2) {
+      count_failure_domains(context.map, list_working_in_sync_disks(context.view, row.get())) >= 2) {
     std::vector<wire::StaleCopy> kept;
     std::ranges::remove_copy_if(row.get().stale(), std::back_inserter(kept), is_unneeded);
     row.edit().mutable_stale()->Assign(kept.begin(), kept.end());

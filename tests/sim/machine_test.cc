@@ -1,4 +1,5 @@
 // Several nodes on one machine, and the handover of a disk between them.
+#include "cluster/failure_domains.h"
 #include "sim/machine_operator.h"
 #include "tests/sim/scenario_test.h"
 
@@ -42,6 +43,56 @@ TEST_F(MachineTest, M1SurvivingSiteLosesAMachine) {
   get_scenario().require_progress(kFailoverTimeout);
   cut_power(get_cluster().list_machine_nodes(1));
   get_scenario().require_progress(kFailoverTimeout);
+}
+
+// The invariant checker fails each entry that commits on one machine.
+TEST_F(MachineTest, M1LastMachineRefusesWritesAlthoughItHasTwoDiskGroups) {
+  start_machines(4, 2);
+  start_workload();
+  run_for(1s);
+  cut_power(get_cluster().list_peers(kSouth));
+  get_scenario().require_progress(kFailoverTimeout);
+  const std::vector<PeerId> machine = get_cluster().list_machine_nodes(1);
+  cut_power(machine);
+  run_for(5s);
+  for (const auto& [id, volume] : get_map().get_all_volumes())
+    EXPECT_FALSE(can_commit(get_map(), volume.config())) << id;
+  restart(machine);
+  get_scenario().require_progress(kFailoverTimeout);
+}
+
+TEST_F(MachineTest, M1SiteFailsWhileACopyMovesWithinItsMachine) {
+  start_cluster({.nodes_per_site = 4,
+                 .nodes_per_machine = 2,
+                 .disks_per_node = 1,
+                 .groups_per_site = 4,
+                 .copies_per_site = 1,
+                 .keyspaces = {{"north", kNorth, 6}, {"south", kSouth, 6}, {"state", std::nullopt, 2}}});
+  client_ = &get_cluster().add_client(kSouth);
+  start_workload();
+  run_for(3s);
+  const FaultId fault = hold_selected_messages(
+      [](const Message& message) { return message.has_fetch() && !is_commit_log(message.fetch().volume()); });
+  // With the other machine draining too, disk 1's copies can move only to disk 2, on its own machine.
+  const auto set_draining = [&](bool is_draining) {
+    for (const char* disk : {"d3", "d4", "d1"}) {
+      v1::SetDrainingRequest request;
+      request.set_disk(disk);
+      request.set_is_draining(is_draining);
+      ASSERT_TRUE(call_admin("SetDraining", request));
+    }
+  };
+  set_draining(true);
+  ASSERT_TRUE(wait_until([&] {
+    return std::ranges::any_of(get_map().get_volumes(), [](const auto& entry) {
+      return find_member(entry.second.config(), 1) != nullptr &&
+             find_member(entry.second.config(), 2) != nullptr;
+    });
+  }));
+  cut_power(get_cluster().list_peers(kSouth));
+  get_scenario().require_progress(kFailoverTimeout);
+  get_network().remove_fault(fault);
+  set_draining(false);
 }
 
 TEST_F(MachineTest, SlowMachineWithMostNodesOfItsSiteIsBypassed) {

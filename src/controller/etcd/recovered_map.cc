@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/disk_history.h"
+#include "cluster/failure_domains.h"
 #include "cluster/generation.h"
 #include "controller/revision_planner.h"
 
@@ -22,12 +23,9 @@ bool can_continue_on(const ClusterMap& map, const std::set<DiskId>& disks) {
   };
   return std::ranges::any_of(map.get_all_volumes(), [&](const auto& entry) {
     const wire::VolumeInfo& volume = entry.second;
-    std::set<std::string_view> groups;
-    for (const wire::Member& member : volume.config().members())
-      groups.insert(map.get_disk(member.disk()).group());
     // A recovery needs no evidence from a configuration in one disk group.
     return has_member(volume.config()) ||
-           (groups.size() < 2 && std::ranges::any_of(volume.history(), has_member));
+           (!can_commit(map, volume.config()) && std::ranges::any_of(volume.history(), has_member));
   });
 }
 
