@@ -242,8 +242,10 @@ void SimulatedStore::flush(VolumeId volume, Task on_durable) {
 
 void SimulatedStore::create_snapshot(CellSpace /*space*/,
                                      std::function<void(std::shared_ptr<const StoreSnapshot>)> done) {
-  add_cell_operation(
-      {.done = [this, done = std::move(done)] { done(std::make_shared<CellTable>(visible_cells_)); }});
+  // As in CellStore, waiting requests with no write between them share one operation.
+  if (cell_operations_.size() > 1 && !cell_operations_.back().snapshot_callbacks.empty())
+    return cell_operations_.back().snapshot_callbacks.push_back(std::move(done));
+  add_cell_operation({.snapshot_callbacks = {std::move(done)}});
 }
 
 void SimulatedStore::fork_cells(CellSpace source, StoreBatch batch, Task on_durable) {
@@ -290,6 +292,10 @@ void SimulatedStore::start_cell_operation() {
       trim_logs();
     }
     if (!cell_operations_.empty()) start_cell_operation();
+    if (!operation.snapshot_callbacks.empty()) {
+      const auto snapshot = std::make_shared<CellTable>(visible_cells_);
+      for (const auto& callback : operation.snapshot_callbacks) callback(snapshot);
+    }
     if (operation.done) operation.done();
   });
 }

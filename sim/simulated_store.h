@@ -63,6 +63,7 @@ class SimulatedStore final : public DiskStore {
     // A flush without one covers all volumes.
     std::optional<VolumeId> flushed_volume;
     Task done;
+    std::vector<std::function<void(std::shared_ptr<const StoreSnapshot>)>> snapshot_callbacks;
   };
 
   struct Ingestion {
