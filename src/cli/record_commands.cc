@@ -127,9 +127,8 @@ void print_outcome(const v1::CommitResponse& response) {
                                                     : "condition failed; the current records are:");
     for (const v1::Record& record : response.conflicts()) print_record(record);
   } else {
-    fmt::print(
-        "committed version {} on {}\n", response.version(),
-        response.durability() == v1::DURABILITY_TWO_SITES ? "two sites" : "two disk groups of one site");
+    fmt::print("committed version {} on {}\n", response.version(),
+               response.durability() == v1::DURABILITY_TWO_SITES ? "two sites" : "two disk groups");
     for (const auto& result : response.results()) {
       fmt::print("{}\t{}\n", absl::Utf8SafeCEscape(result.key()), result.value());
     }
