@@ -35,7 +35,7 @@ Each node weighs an equal share of its machine. With one node per machine every 
 
 ## A machine in two disk groups
 
-A site with fewer machines than groups spreads each machine's disks over several groups. With the other site down, one machine could then hold both copies of a write, and its destruction lost that write.
+A site with fewer machines than groups used to spread each machine's disks over several groups, and an operator still can. With the other site down, one machine could then hold both copies of a write, and its destruction lost that write.
 It happened when it was the last machine, or when the other site failed while a copy moved between its disks. Both were found by reading; the simulator's durability check counted only groups.
 
 | Option | Verdict |
@@ -46,6 +46,7 @@ It happened when it was the last machine, or when the other site failed while a 
 | **The controller never chooses two groups of a single machine** | Chosen. It adds a member on another machine, or keeps one group, in which nothing commits. Commits and recovery are unchanged. |
 
 The price: a site of two machines stops writing when one of them fails while the other site is down, as it always did with one group per machine.
+The spreading then gained nothing, and made a site of three machines impaired when one was suspended, so the default is now one group per machine.
 One function, `count_failure_domains()`, replaced the separate counts of groups in readiness, suspension, the winner of a link cut, status and placement.
 
 ## Which nodes share a machine

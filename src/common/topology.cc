@@ -133,13 +133,8 @@ class TopologyParser {
     for (NodeTable& entry : tables) {
       const SiteId site = nodes[entry.first_index].site;
       const std::string& machine = machines[entry.first_index];
-      // A machine lies in one group, unless it runs one node and the site has fewer machines than groups.
-      const size_t step =
-          std::ranges::count(machines, machine) > 1 ? group_count : machine_indexes[site].size();
-      std::vector<std::string> groups;
-      for (size_t group = machine_indexes[site].at(machine) % group_count; group < group_count; group += step)
-        groups.push_back(fmt::format("{}-g{}", topology_.site_names[site], group + 1));
-      assign_disks(entry, groups);
+      assign_disks(entry, fmt::format("{}-g{}", topology_.site_names[site],
+                                      (machine_indexes[site].at(machine) % group_count) + 1));
       entry.table.reject_unknown_keys();
     }
     for (SiteId site = 0; site < 2; ++site) check_site(root, site, machine_indexes[site].size());
@@ -201,7 +196,7 @@ class TopologyParser {
       const std::string group = is_new_node ? table.get_string("disk_group") : node.disks.back().group;
       NodeTable entry{table, static_cast<size_t>(&node - nodes.data())};
       entry.disks = read_disks(entry.table);
-      assign_disks(entry, {group});
+      assign_disks(entry, group);
       table = entry.table;
     }
     table.reject_unknown_keys();
@@ -249,12 +244,11 @@ class TopologyParser {
   }
 
   // Several nodes divide the disks that hold volumes, and each gets a directory on a commit log disk.
-  void assign_disks(NodeTable& entry, const std::vector<std::string>& default_groups) {
+  void assign_disks(NodeTable& entry, const std::string& default_group) {
     std::vector<DiskSpec>& disks = entry.disks;
-    for (size_t index = 0; index < disks.size(); ++index) {
-      const std::string group =
-          entry.table.get_string("disk_group", default_groups[index % default_groups.size()]);
-      if (disks[index].group.empty()) disks[index].group = group;
+    const std::string group = entry.table.get_string("disk_group", default_group);
+    for (DiskSpec& disk : disks) {
+      if (disk.group.empty()) disk.group = group;
     }
     const size_t volume_disk_count =
         entry.node_count == 1

@@ -32,13 +32,14 @@ TEST(Topology, FullRegistryHasExpectedDefaults) {
   EXPECT_EQ(map.disks_size(), 576);
 }
 
-TEST(Topology, FewNodesStillGetFourGroupsThatShareNoNode) {
+TEST(Topology, EachMachineOfASmallSiteIsOneDiskGroup) {
   const Topology topology = parse_topology(read_example(), "t").value();
   std::set<std::string> groups;
   for (const NodeSpec& node : topology.nodes) {
-    for (const DiskSpec& disk : node.disks) groups.insert(disk.group);
+    ASSERT_GT(node.disks.size(), 1);
+    EXPECT_TRUE(groups.insert(node.disks.front().group).second) << node.name;
+    for (const DiskSpec& disk : node.disks) EXPECT_EQ(disk.group, node.disks.front().group) << disk.name;
   }
-  EXPECT_EQ(groups.size(), 8);
 }
 
 TEST(Topology, AcceptsByteOrderMarkAndCrlf) {
