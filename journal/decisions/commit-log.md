@@ -4,7 +4,7 @@
 
 With [logged prepares](commit-protocol.md) a transaction of six keys waited for 24 syncs on up to 24 nodes. On 48 machines its p99 was 120 ms at 2,000 tx/s and 340 ms at 20,000.
 Bare message patterns on the same machines gave 50 and 150 ms for that protocol, 36 to 49 and 67 to 97 ms for one log per coordinator, and a collapse at 60,000 tx/s for one log per site.
-We built the log per coordinator. Rules L1 to L15 are in `docs/guarantees.md`.
+We built the log per coordinator. Rules L1 to L15 are in [protocol-rules.md](protocol-rules.md).
 
 ## Choices
 

@@ -17,7 +17,7 @@ When a volume's four disks fail instead, 3.3% fail and 3.7% touch a volume witho
 
 ## Exclusion
 
-The plan was rules X1 to X4 of [guarantees.md](../../docs/guarantees.md) alone. **The wrong guess was that they would cure the case above.** An owner must outlive the log to exclude it, and the owners on the log's own disks do not.
+The plan was rules X1 to X4 of [protocol-rules.md](protocol-rules.md) alone. **The wrong guess was that they would cure the case above.** An owner must outlive the log to exclude it, and the owners on the log's own disks do not.
 Exclusion helps with the next failure, restart or drain, while the log stays dead.
 
 | Choice | Reason |

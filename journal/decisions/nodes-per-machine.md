@@ -1,6 +1,6 @@
 # Several nodes on a machine
 
-Model-written. [deployment.md](../../docs/deployment.md#machines) describes the result, and [guarantees.md](../../docs/guarantees.md#counterexamples) its rules M1 and M2.
+Model-written. [deployment.md](../../docs/deployment.md#machines) describes the result, and [protocol-rules.md](protocol-rules.md) its rules M1 and M2.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # The partner commit: one link round trip
 
-Model-written. [architecture.md](../../docs/architecture.md#one-link-round-trip) describes the result, and [guarantees.md](../../docs/guarantees.md) its rules P1 to P4.
+Model-written. [architecture.md](../../docs/architecture.md#one-link-round-trip) describes the result, and [protocol-rules.md](protocol-rules.md) its rules P1 to P4.
 
 ## Problem
 

@@ -41,7 +41,7 @@ which is rewritten for each chunk; a replica that waits for reads before it appl
 | Resends | The hash of the mutations is taken before the value is replaced. A resend stages its value again, and then finds the outcome. |
 | Admission and space | The space check and admission precede the staging. The node's limits are those of a commit log, and the owner gives credit as for commits. |
 
-The rules and their counterexamples are in [guarantees.md](../../docs/guarantees.md#counterexamples).
+The rules and their counterexamples are in [protocol-rules.md](protocol-rules.md).
 
 ## Sharing one copy on a disk
 

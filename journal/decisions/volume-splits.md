@@ -1,7 +1,7 @@
 # Splitting volumes
 
 A keyspace refused writes at its volume count times half a disk, whatever nodes it gained (G1). [docs/growth.md](../../docs/growth.md) describes the result, and
-[docs/guarantees.md](../../docs/guarantees.md#splits) its rules.
+[protocol-rules.md](protocol-rules.md#splits) its rules.
 
 ## Decision
 

@@ -6,7 +6,8 @@
 
 namespace twinstore::sim {
 
-// For the rules L1 to L15 in docs/guarantees.md. A volume has one copy per site, and a commit log two.
+// For the rules L1 to L15 in journal/decisions/protocol-rules.md. A volume has one copy per site, and a
+// commit log two.
 class CommitLogTest : public ScenarioTest {
  protected:
   void SetUp() override {

@@ -1,4 +1,5 @@
-// Bulk loads, which commit in their volume's log alone, and the rules B1 to B3 and S8 of docs/guarantees.md.
+// Bulk loads, which commit in their volume's log alone, and the rules B1 to B3 and S8 of
+// journal/decisions/protocol-rules.md.
 
 #include "tests/sim/commit_log_test.h"
 

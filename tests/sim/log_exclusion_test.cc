@@ -1,4 +1,4 @@
-// What a commit log that does not serve blocks: rules X1 to X4 of docs/guarantees.md.
+// What a commit log that does not serve blocks: rules X1 to X4 of journal/decisions/protocol-rules.md.
 #include "common/keys.h"
 #include "tests/sim/commit_log_test.h"
 

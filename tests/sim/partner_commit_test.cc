@@ -1,4 +1,5 @@
-// Commits that a node of the other site coordinates: the rules P1 to P4 in docs/guarantees.md.
+// Commits that a node of the other site coordinates: the rules P1 to P4 in
+// journal/decisions/protocol-rules.md.
 #include "tests/sim/commit_log_test.h"
 #include "transaction/partner/commit_observer.h"
 

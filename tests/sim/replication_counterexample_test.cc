@@ -1,4 +1,4 @@
-// The sequences about mirroring and failover in the table of docs/guarantees.md.
+// The sequences about mirroring and failover in the table of journal/decisions/protocol-rules.md.
 #include "controller/controller.h"
 #include "node/node.h"
 #include "tests/sim/scenario_test.h"

@@ -1,4 +1,5 @@
-// A commit log whose disks all stop while their nodes keep running: rule L18 of docs/guarantees.md.
+// A commit log whose disks all stop while their nodes keep running: rule L18 of
+// journal/decisions/protocol-rules.md.
 #include "tests/sim/scenario_test.h"
 
 namespace twinstore::sim {

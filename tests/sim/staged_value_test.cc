@@ -1,4 +1,5 @@
-// Large values, which are staged in their volumes, and the rules V1 to V4 of docs/guarantees.md.
+// Large values, which are staged in their volumes, and the rules V1 to V4 of
+// journal/decisions/protocol-rules.md.
 
 #include "storage/value_spans.h"
 #include "tests/sim/commit_log_test.h"

@@ -1,4 +1,4 @@
-// The sequences about transactions in the table of docs/guarantees.md.
+// The sequences about transactions in the table of journal/decisions/protocol-rules.md.
 #include "node/node.h"
 #include "tests/sim/scenario_test.h"
 

@@ -1,4 +1,4 @@
-// Splits of volumes, and the rules S1 to S8 in docs/guarantees.md.
+// Splits of volumes, and the rules S1 to S8 in journal/decisions/protocol-rules.md.
 #include <gmock/gmock.h>
 
 #include "cluster/outvoted_copy.h"
