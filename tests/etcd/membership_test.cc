@@ -1,3 +1,5 @@
+#include <csignal>
+
 #include "controller/etcd/voter_record.h"
 #include "tests/etcd/etcd_cluster.h"
 
@@ -30,6 +32,23 @@ class MembershipTest : public EtcdClusterTest {
     };
     return wait_until([&] { return std::ranges::all_of(voters, has_record); }) && wait_for_quorum(voters);
   }
+
+  [[nodiscard]] bool wait_for_record(ControllerIndex index, const std::vector<size_t>& voter_counts) {
+    return wait_until([&] {
+      return std::ranges::equal(list_configurations(get_state(index)), voter_counts, {}, &VoterSet::size);
+    });
+  }
+
+  // `leader` fails last, and logs an entry that the others lack.
+  void restart_after_blackout(ControllerIndex leader) {
+    std::vector others = kAll;
+    std::erase(others, leader);
+    kill_controllers(others);
+    EXPECT_FALSE(commit_update(leader, make_next_update()));
+    kill_controllers({leader});
+    start_controllers(kAll);
+    set_pinned(kAll, true);
+  }
 };
 
 // Each blackout comes when a record has reached `stored_count` supervisors: its writer alone, or all of them,
@@ -57,6 +76,28 @@ TEST_F(MembershipTest, ChangesCompleteWithoutAnOperatorAfterABlackoutAtEachAnnou
     ASSERT_TRUE(wait_for_voters(is_pinned ? kPinned : kAll));
     commit_next(kNorth1);
   }
+}
+
+TEST_F(MembershipTest, BlackoutEndsIfOnlyTheLeavingVoterHasTheLastEntry) {
+  ASSERT_NO_FATAL_FAILURE(move_leadership(kWitness));
+  set_pinned(kAll, true);
+  ASSERT_TRUE(wait_for_record(kNorth1, {3, 4}));
+  restart_after_blackout(kWitness);
+  ASSERT_TRUE(wait_for_voters(kPinned));
+}
+
+// etcd lets a member vote whichever configuration it knows.
+TEST_F(MembershipTest, BlackoutEndsWithTheVoteOfAMemberThatMissedItsAnnouncement) {
+  ASSERT_NO_FATAL_FAILURE(move_leadership(kNorth1));
+  set_pinned(kAll, true);
+  ASSERT_TRUE(wait_for_record(kNorth1, {4}));
+  const bool has_witness = list_possible_voters(get_state(kNorth1)).contains(kFirstControllerId + kWitness);
+  const pid_t pid = get_supervisor(has_witness ? kWitness : kSouth2).get_member_pid();
+  ASSERT_GT(pid, 0);
+  kill(pid, SIGSTOP);
+  ASSERT_TRUE(wait_for_record(kNorth1, {3, 4}));
+  restart_after_blackout(kNorth1);
+  ASSERT_TRUE(wait_for_voters(kPinned));
 }
 
 }  // namespace
