@@ -50,9 +50,13 @@ foreach(header ${public_headers})
 endforeach()
 install(DIRECTORY ${PROJECT_BINARY_DIR}/proto/twinstore/v1
   DESTINATION include/twinstore/twinstore COMPONENT client FILES_MATCHING PATTERN "*.h")
+# Compiles every installed header, followed by the C++ example of the manual.
 add_test(NAME packaging.installed_headers_compile COMMAND sh -ec "rm -rf client_install
   ${CMAKE_COMMAND} --install . --component client --prefix client_install; cd client_install/include/twinstore
-  printf '#include <%s>\\n' */*.h | ${CMAKE_CXX_COMPILER} -std=c++20 -fsyntax-only -I . -x c++ -")
+  printf '#include <%s>\\n' */*.h >example.cc
+  sed -n '/^```cpp/,/^```/p' ${PROJECT_SOURCE_DIR}/docs/clients.md | grep -v '^```' >>example.cc
+  grep -q 'int main' example.cc
+  ${CMAKE_CXX_COMPILER} -std=c++20 -fsyntax-only -I . example.cc")
 install(EXPORT TwinstoreTargets NAMESPACE Twinstore:: DESTINATION lib/cmake/Twinstore COMPONENT client)
 write_basic_package_version_file(TwinstoreConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/TwinstoreConfig.cmake ${PROJECT_BINARY_DIR}/TwinstoreConfigVersion.cmake
