@@ -22,7 +22,7 @@ Not run: `apt install`, the systemd units, LUKS, S3, HAProxy, Prometheus, upgrad
 
 - The package `twinstore` now has `twinstore-lab`, the sources of three clients, the changelog, and the HAProxy example that the manual already promised. The new package `libtwinstore-dev` has the C++ client.
   The demo, the tutorial and all four examples then ran from these two packages alone. `packaging.documented_paths_are_installed` fails if the manual names a path that is not installed.
-- About 70 passages were rewritten, and eight terms were added to the glossary. The API page had never defined `returnValue`. One sentence of `admission.md` read as if windows shrank by 37.5%, which is a limit on latency.
+- About 70 passages were rewritten, and eight terms were added to the glossary. The API page had never defined `returnValue`. One sentence of `admission.md` read as if windows shrank by 37.5%, which is a limit on latency; the journal already had those constants, so they left the page.
 - The [protocol rules](../decisions/protocol-rules.md), about 4,000 words, moved out of `guarantees.md`. No promise changed. The rest is reference text that some reader needs, so the manual is only slightly shorter.
 
 ## Product findings
