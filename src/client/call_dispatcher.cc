@@ -140,6 +140,8 @@ void CallDispatcher::find_better_reply(const CallRequest& request, CallOptions o
       std::exchange(search->done, nullptr)(std::move(search->best_reply));
   };
   options.timeout = std::min(options.timeout, kBetterReplyTimeout);
+  // These calls can outlive the first one's completion.
+  options.request_id = nullptr;
   for (Endpoint& endpoint : endpoints_.get_endpoints())
     send_attempt(create_call(request, options, handle_reply), endpoint);
 }
@@ -149,6 +151,7 @@ CallDispatcher::CallPointer CallDispatcher::create_call(CallRequest request, Cal
   const Time now = runtime_.now();
   return std::make_shared<Call>(Call{.request = std::move(request),
                                      .priority = options.priority,
+                                     .request_id = options.request_id,
                                      .start_time = now,
                                      .deadline = compute_deadline(now, options.timeout),
                                      .done = std::move(done),
@@ -303,6 +306,9 @@ void CallDispatcher::handle_response(const CallPointer& call, Attempt attempt,
   }
   if (!call->done) return;
   call->attempts_in_flight.erase(std::ranges::find(call->attempts_in_flight, &endpoint, &Attempt::endpoint));
+  if (response && call->request_id != nullptr) {
+    if (const auto id = find_header(response->headers, kRequestIdHeader)) *call->request_id = *id;
+  }
 
   if (response && response->status == 200) {
     if (call->request.is_hedged) {

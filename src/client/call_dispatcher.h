@@ -58,6 +58,7 @@ class CallDispatcher {
   struct Call {
     CallRequest request;
     std::optional<WorkClass> priority;
+    std::string* request_id = nullptr;
     Time start_time{};
     Time deadline{};
     // Empty once the call has ended.

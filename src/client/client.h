@@ -47,6 +47,9 @@ struct CallOptions {
   // Calls with the same value go to the same working node first, and consecutive values to different nodes.
   // The node that served a scan's last page has read ahead for the next.
   std::optional<uint32_t> node_affinity = std::nullopt;
+  // If set, receives the Twinstore-Request-Id of each reply, which leads to the node's log lines. It must
+  // outlive the call. A transaction function's reads leave it unchanged.
+  std::string* request_id = nullptr;
 };
 
 // Limits `timeout` to 100 days, because Connect-Timeout-Ms has at most 10 digits, and a sum could overflow.

@@ -32,6 +32,8 @@ CallOptions TransactionContext::make_call_options(std::string_view key) {
   if (!options_.node_affinity)
     options_.node_affinity = static_cast<uint32_t>(compute_placement_hash(key) >> 32);
   options_.timeout = deadline_ - client_.get_runtime().now();
+  // A read can outlive its transaction.
+  options_.request_id = nullptr;
   return options_;
 }
 

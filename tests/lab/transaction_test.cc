@@ -52,6 +52,23 @@ Result<> reconcile_ledgers(BlockingClient& client) {
   return client.read_snapshot(prefixes, compare_sums, kOptions);
 }
 
+TEST(LabTransactionTest, CommitsAndRefusalsHaveRequestIds) {
+  const auto cluster =
+      LabCluster::start_temporary({.nodes_per_site = 2, .disks_per_node = 1, .disk_groups = 2}).value();
+  std::string request_id;
+  CallOptions options = kOptions;
+  options.request_id = &request_id;
+  const auto function = std::bind(insert_unless_excluded, std::placeholders::_1, 0, 0);
+  ASSERT_TRUE(cluster->get_client().run_transaction(function, {}, options));
+  const std::string commit_request_id = request_id;
+  EXPECT_FALSE(commit_request_id.empty());
+
+  v1::GetRequest request;
+  request.add_keys("unknown-keyspace/a");
+  EXPECT_FALSE(cluster->get_client().get(request, options));
+  EXPECT_NE(request_id, commit_request_id);
+}
+
 TEST(LabTransactionTest, NoCustomerGetsAHoldAndARenewalAndLedgersReconcileThroughASiteLoss) {
   const auto cluster = LabCluster::start_temporary(
                            {.nodes_per_site = 2, .disks_per_node = 1, .disk_groups = 2, .link_rtt_ms = 4})
