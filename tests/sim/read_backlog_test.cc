@@ -29,12 +29,12 @@ class ReadBacklogTest : public ScenarioTest {
     });
   }
 
-  // Each reads two conditions' records and its outcome, and writes one of 100 records.
-  void start_commit() {
+  // Each reads its conditions' records and its outcome, and writes one of 100 records.
+  void start_commit(int condition_count = 2) {
     const std::string id = std::to_string(++commit_count);
     v1::CommitRequest request = make_put(id, fmt::format("north/{}", commit_count % 100), "text");
-    for (const char* suffix : {"/first", "/second"})
-      request.add_conditions()->set_key("north/" + id + suffix);
+    for (int index = 0; index < condition_count; ++index)
+      request.add_conditions()->set_key(fmt::format("north/{}/{}", id, index));
     client->commit(request, {WorkClass::kCounter, 2s}, [this](const auto& result) {
       succeeded_count += is_committed(result) ? 1 : 0;
       if (!result && result.error().code != ErrorCode::kResourceExhausted)
@@ -78,6 +78,17 @@ TEST_F(ReadBacklogTest, OverloadByConditionsGetsBusyReplies) {
 TEST_F(ReadBacklogTest, BurstGetsBusyReplies) {
   offer_load(50);
   for (int count = 0; count < 1000; ++count) start_read();
+  run_for(3s);
+  EXPECT_THAT(other_errors, testing::IsEmpty());
+}
+
+// Admission control counts requests, not their reads, so only the owner can refuse these in time.
+TEST_F(ReadBacklogTest, CommitsWithManyConditionsGetBusyReplies) {
+  offer_load(50, true);
+  for (int count = 0; count < 100; ++count) {
+    start_commit(20);
+    run_for(20ms);
+  }
   run_for(3s);
   EXPECT_THAT(other_errors, testing::IsEmpty());
 }
