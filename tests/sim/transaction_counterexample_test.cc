@@ -161,7 +161,8 @@ INSTANTIATE_TEST_SUITE_P(Partitions, SnapshotOfAddsTest, testing::Values(0, 1));
 // The first add has a version above the snapshot's. The second begins after it was acknowledged, on a slow
 // clock.
 TEST_P(SnapshotOfAddsTest, C8eSnapshotHoldsNoAddWithoutAnEarlierOne) {
-  start_cluster(1);
+  // A partner would decide the first add in the slow node's site, and so advance that node's clock.
+  start_cluster({.copies_per_site = 1, .commit_limits = {.max_partner_bytes = 0}});
   slow_down_timestamps();
   const NodeId slow_node = get_owner(1);
   const NodeId fast_node = get_owner(2) == 4 ? 5 : 4;
