@@ -13,7 +13,7 @@ At 160e5a6 a transaction cost 1,000 us at the highest rate, which equalled Postg
 | A few coordinators per site, alone | 5,400 | 1,271 |
 | A fixed tick and all tuning, including a hand-written cipher | 9,500 | 706 |
 | The same with few coordinators | 10,500 | 617 |
-| One sequencer and one log, without conditions, ids or failover | 16,000 | 350 |
+| [One sequencer and one log](sequencer.md), without conditions, ids or failover | 16,000 | 350 |
 | Estimated floor: RocksDB 116, HTTPS 27, reads 21, wake-ups 21, bytes 17, the rest 7 | | 210 |
 
 ## The fixed tick lost

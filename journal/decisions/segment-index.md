@@ -25,6 +25,10 @@ at each read, although recovery finds nothing lost.
 A rewrite drops the applied entries of commit logs. They were half of the bytes of a disk that holds one, and nothing needs them. A separate log for commit logs was not built: it would add a second sync, manifest and write counter.
 It would not end U6 either, whose bytes are unreleased records.
 
+**Under steady load it drops few of them.** With 128 volumes on 8 disks at 1,900 tx/s, one run wrote 22.5 KB of frames a transaction and rewrote 17.9, where the volumes' entries are about 10.
+An entry counts as applied only once its log's state is flushed, and nothing requests that before a rewrite. A flush alone would not help: a file under half a segment is not reused, so zeros would replace the saving.
+Reusing the replaced file as well would take the log from 42 to about 32 KB a transaction (estimated), and the verifier would then have to detect a file that is reused while it reads. Not built, because logs are grouped only at low rates.
+
 ## Measurements
 
 Four nodes with one disk and 30 volumes each. North was killed, South took the load, and North was started 10 s later. "Read" is `rchar` of both sources until health was ok; "missed" is the mean size of the returning logs. One run each.
