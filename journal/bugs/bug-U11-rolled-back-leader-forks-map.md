@@ -1,0 +1,12 @@
+Model-written.
+
+# A rolled-back leader forked the map during a link cut
+
+- **Found** by reading the start policy, while looking for the cause of [a stuck change of the voters](../decisions/changing-controllers.md#blackouts-during-a-change).
+- **Cause:** a running member reported only its applied index. The leading witness committed an entry with South, stopped before South had learned of the commit,
+  and was restored to an image from just before it. All five then looked equal, and North could win with the witness's vote. On the model of etcd, 31 of 40 seeds of this schedule forked, and none does now.
+- **Fix:** once its leader has stopped and nobody has a quorum, a running member reads its write-ahead log and reports the end of it. etcd's status has no last index.
+- **Rejected:** reporting it always. A deposed leader in North often has an uncommitted entry, and a witness that returned during the cut would wait for it. A leader that still runs has applied what it committed.
+- **Rejected:** stopping the running members to read their logs. Each restart of the witness during a link cut would risk the 10 s stall.
+- **Tests:** `OneWitnessTest.RolledBackLeaderDoesNotResumeWithoutAnEntryThatNoOtherMemberApplied`, and the two beside it, which must resume.
+- **Cost:** one blocking read of the log whenever a controller appears, disappears or restarts in that state. A leader that crashes after it has sent an entry to one site, and before its own sync, looks rolled back, and waits for the link or for a confirmation.
