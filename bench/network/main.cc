@@ -135,7 +135,7 @@ void measure_transport(Benchmark& benchmark, size_t batch_size) {
     }
     void handle_message(PeerId sender, wire::PeerMessage& message) override {
       ++benchmark.count;
-      transport->send(sender, Lane::kData, std::move(message));
+      transport->send(sender, Lane::kData, message);
     }
 
     Benchmark& benchmark;

@@ -109,7 +109,7 @@ void MapFollower::send_request() {
   next_request_time_ = runtime_.now() + kRequestInterval;
   wire::PeerMessage message;
   message.mutable_map_request()->set_revision(map_.get_revision());
-  transport_.send(source_, Lane::kControl, std::move(message));
+  transport_.send(source_, Lane::kControl, message);
 }
 
 void MapFollower::handle_update(PeerId sender, const wire::MapUpdate& update) {
@@ -194,7 +194,7 @@ void MapFollower::send_updates(PeerId peer, Revision revision) {
   const auto send_update = [&](const wire::MapUpdate& update) {
     wire::PeerMessage message;
     *message.mutable_map_update() = update;
-    transport_.send(peer, Lane::kControl, std::move(message));
+    transport_.send(peer, Lane::kControl, message);
   };
   const uint64_t missing_count = map_.get_revision() - revision;
   // A restarted peer reports revision 0, and refuses deltas below its persisted revision.

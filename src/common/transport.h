@@ -31,7 +31,6 @@ class Transport {
   // Queues `message` and never calls a handler inline; `peer` may be this process. Messages of one lane
   // normally arrive in order, but any may be lost (broken connection, full queue, unknown peer).
   virtual void send(PeerId peer, Lane lane, const wire::PeerMessage& message) = 0;
-  void send(PeerId peer, Lane lane, wire::PeerMessage&& message) { send(peer, lane, std::as_const(message)); }
 
   // Bytes accepted by send() and not yet written to the network.
   [[nodiscard]] virtual size_t get_queued_bytes(PeerId peer, Lane lane) const = 0;

@@ -156,7 +156,7 @@ void Controller::handle_message(PeerId sender, wire::PeerMessage& message) {
       return handle_admin_call(sender, *message.mutable_admin_call());
     case wire::PeerMessage::kAdminReply:
       if (const PeerId peer = message.admin_reply().reply_peer(); peer != 0 && !is_controller(peer)) {
-        transport_.send(peer, Lane::kData, std::move(message));
+        transport_.send(peer, Lane::kData, message);
       }
       return;
     default:
@@ -187,7 +187,7 @@ void Controller::handle_node_report(PeerId sender, wire::PeerMessage& message) {
   if (const PeerId target = peers_.find_relay_target(node, runtime_.now());
       target != 0 && !is_controller(sender)) {
     TWINSTORE_PROBE("controller.relay_report");
-    transport_.send(target, Lane::kControl, std::move(message));
+    transport_.send(target, Lane::kControl, message);
   }
 }
 
@@ -455,7 +455,7 @@ void Controller::handle_admin_call(PeerId sender, wire::AdminCall& call) {
     wire::PeerMessage message;
     call.set_reply_peer(sender);
     *message.mutable_admin_call() = std::move(call);
-    return transport_.send(target, Lane::kControl, std::move(message));
+    return transport_.send(target, Lane::kControl, message);
   }
   // A node sends this before a change, to find a controller that answers.
   if (call.method() == "Ping")
@@ -628,7 +628,7 @@ void Controller::send_admin_reply(PeerId sender, const wire::AdminCall& call, Re
     reply.set_error_code(static_cast<uint32_t>(response.error().code));
     reply.set_error_message(response.error().message);
   }
-  transport_.send(sender, Lane::kData, std::move(message));
+  transport_.send(sender, Lane::kData, message);
 }
 
 }  // namespace twinstore

@@ -155,7 +155,7 @@ void AdminForwarder::send_to_next_controller(uint64_t call_id) {
 void AdminForwarder::send_call(PeerId controller, const wire::AdminCall& call) {
   wire::PeerMessage message;
   *message.mutable_admin_call() = call;
-  transport_.send(controller, Lane::kBulk, std::move(message));
+  transport_.send(controller, Lane::kBulk, message);
 }
 
 void AdminForwarder::finish_call(uint64_t call_id, Result<std::string> result) {

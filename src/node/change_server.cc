@@ -178,8 +178,7 @@ void ChangeServer::send_reply(NodeId sender, const wire::ChangeRead& read,
   message.set_work_class(read.priority());
   // The coordinator must know every keyspace that had commits before this reply's closed timestamp.
   message.set_required_revision(context_.map.get_revision());
-  context_.transport.send(sender, choose_bulk_lane(static_cast<WorkClass>(read.priority())),
-                          std::move(message));
+  context_.transport.send(sender, choose_bulk_lane(static_cast<WorkClass>(read.priority())), message);
 }
 
 void ChangeServer::send_status(NodeId sender, const wire::ChangeRead& read,

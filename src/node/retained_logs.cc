@@ -76,7 +76,7 @@ void RetainedLogs::handle_seal(NodeId sender, const wire::Seal& seal) const {
     }
     reply.mutable_runs()->rbegin()->set_last(entry.index);
   }
-  context_.transport.send(sender, Lane::kData, std::move(message));
+  context_.transport.send(sender, Lane::kData, message);
 }
 
 wire::PeerMessage RetainedLogs::make_reply(const Image& image, const wire::Fetch& fetch) {

@@ -155,7 +155,7 @@ void StatisticsCollector::handle_request(NodeId sender, const wire::StatisticsRe
   for (const auto& [disk, health] : disks_.get_healths()) {
     if (health.load) (*message.mutable_statistics_reply()->mutable_disk_loads())[disk] = *health.load;
   }
-  context_.transport.send(sender, Lane::kData, std::move(message));
+  context_.transport.send(sender, Lane::kData, message);
 }
 
 void StatisticsCollector::handle_reply(NodeId sender, const wire::StatisticsReply& reply) {

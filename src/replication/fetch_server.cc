@@ -57,7 +57,7 @@ void send_fetch_reply(const NodeContext& context, NodeId requester, const wire::
     context.transport.send(requester, Lane::kData, make_fetch_reply(fetch, reply.fetch_reply().status()));
   } else if (fetch.is_urgent() && (!context.map.are_in_different_sites(context.node, requester) ||
                                    reply.ByteSizeLong() <= kMaxUnpacedReplyBytes)) {
-    context.transport.send(requester, Lane::kBulk, std::move(reply));
+    context.transport.send(requester, Lane::kBulk, reply);
   } else {
     context.pacer.send_reply(requester, fetch, std::move(reply));
   }

@@ -67,7 +67,7 @@ void LeaseTable::send_heartbeats(const wire::Heartbeat& base) {
       heartbeat.set_lease_duration_ms(timing_.lease_duration / 1ms);
       if (is_granting_) record_issued_grant(peer, now);
     }
-    transport_.send(id, Lane::kControl, std::move(message));
+    transport_.send(id, Lane::kControl, message);
   }
   last_send_time_ = now;
   sent_timestamp_ = base.timestamp();

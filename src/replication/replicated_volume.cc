@@ -154,7 +154,7 @@ void ReplicatedVolume::handle_seal(NodeId sender, const wire::Seal& seal) {
     stored.set_first(run.first);
     stored.set_last(run.last);
   }
-  context_.transport.send(sender, Lane::kData, std::move(message));
+  context_.transport.send(sender, Lane::kData, message);
 }
 
 void ReplicatedVolume::handle_seal_reply(const wire::SealReply& reply) {

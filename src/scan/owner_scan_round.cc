@@ -22,7 +22,7 @@ void OwnerScanRound::add_read(const wire::ScanRead& read) {
 
 void OwnerScanRound::send_requests() {
   for (auto& [node, message] : std::exchange(messages_, {}))
-    context_.transport.send(node, Lane::kData, std::move(message));
+    context_.transport.send(node, Lane::kData, message);
 }
 
 }  // namespace twinstore

@@ -51,7 +51,7 @@ void ForwardedCommitServer::send_result(CallId call, wire::CommitResult result) 
   if (result.has_failure()) message.set_required_revision(context_.map.get_splits().get_revision());
   result.set_call_id(call.second);
   *message.mutable_commit_result() = std::move(result);
-  context_.transport.send(call.first, Lane::kData, std::move(message));
+  context_.transport.send(call.first, Lane::kData, message);
 }
 
 void ForwardedCommitServer::tick() {

@@ -23,7 +23,7 @@ struct Endpoint : PeerHandler {
     wire::PeerMessage message;
     message.set_required_revision(number);
     message.mutable_admin_call()->set_request(std::move(payload));
-    transport->send(peer, lane, std::move(message));
+    transport->send(peer, lane, message);
   }
 
   [[nodiscard]] std::string get_address() const { return format_loopback_address(transport->get_port()); }

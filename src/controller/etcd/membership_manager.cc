@@ -217,7 +217,7 @@ void MembershipManager::send_grant(const StartEvidence& evidence, PeerId control
   *grant.mutable_state() = evidence.present.at(evidence.self).state();
   wire::PeerMessage message;
   *message.mutable_join_grant() = std::move(grant);
-  transport_.send(controller, Lane::kControl, std::move(message));
+  transport_.send(controller, Lane::kControl, message);
 }
 
 Completion<> MembershipManager::make_step_completion(std::string description) {

@@ -111,7 +111,7 @@ void EtcdSupervisor::advance_map_search(const StartEvidence& evidence) {
   }
   wire::PeerMessage message;
   message.mutable_map_request()->set_revision(0);
-  transport_.send(evidence.loaded_node, Lane::kControl, std::move(message));
+  transport_.send(evidence.loaded_node, Lane::kControl, message);
 }
 
 void EtcdSupervisor::extract_map() {

@@ -10,7 +10,7 @@ void FragmentReceiver::handle_message(PeerId sender, wire::PeerMessage& message)
   if (fragment.sequence() != 0) {
     wire::PeerMessage ack;
     ack.mutable_fetch_reply()->mutable_fragment()->set_sequence(fragment.sequence());
-    bulk_.transport.send(sender, Lane::kBulk, std::move(ack));
+    bulk_.transport.send(sender, Lane::kBulk, ack);
   }
   const Time now = bulk_.runtime.now();
   std::erase_if(partial_replies_,

@@ -115,7 +115,7 @@ void FragmentSender::send_fragment(Transfer& transfer, size_t max_bytes) {
     fragment.set_sequence(sent_bytes_);
     unacknowledged_.push_back({fragment.sequence(), runtime_.now()});
   }
-  transport_.send(transfer.target, Lane::kBulk, std::move(message));
+  transport_.send(transfer.target, Lane::kBulk, message);
   transfer.offset += size;
   transfer.service_time = runtime_.now();
   credit_bytes_ -= static_cast<double>(size);

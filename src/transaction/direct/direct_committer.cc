@@ -181,7 +181,7 @@ void DirectCommitter::send_result(CallId id, wire::CommitResult result) const {
   *message.mutable_commit_result() = std::move(result);
   // A node that has staged values must learn of the epoch for which it has to stage them again.
   message.set_required_revision(owner_.mirror.get_config().revision());
-  owner_.node.transport.send(id.first, Lane::kData, std::move(message));
+  owner_.node.transport.send(id.first, Lane::kData, message);
 }
 
 void DirectCommitter::tick(Time now) {

@@ -91,7 +91,7 @@ void ScanServer::send_step_reply(NodeId sender, const wire::SnapshotStep& step, 
   reply.set_max_timestamp(owner_.state.get_max_timestamp());
   reply.set_is_refused(is_refused);
   reply.set_clock_jump_age_ms(owner_.clock.get_jump_age_ms());
-  owner_.node.transport.send(sender, Lane::kData, std::move(message));
+  owner_.node.transport.send(sender, Lane::kData, message);
 }
 
 }  // namespace twinstore

@@ -74,7 +74,7 @@ void StagedValueSet::advance_requests() {
     reply.set_call_id(request.call_id);
     reply.set_status(status.value_or(wire::StageReply::STATUS_BUSY));
     reply.set_epoch(owner_.mirror.get_config().epoch());
-    owner_.node.transport.send(request.sender, Lane::kData, std::move(message));
+    owner_.node.transport.send(request.sender, Lane::kData, message);
     return true;
   });
 }

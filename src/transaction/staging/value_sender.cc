@@ -93,7 +93,7 @@ void ValueSender::send_fragment(Transfer& transfer, size_t max_bytes) {
     fragment.add_forwarded_to(node);
   transfer.sent_bytes_ += fragment.data().size();
   const Lane lane = choose_bulk_lane(static_cast<WorkClass>(fragment.priority()));
-  context_.transport.send(transfer.recipients_.front().first, lane, std::move(message));
+  context_.transport.send(transfer.recipients_.front().first, lane, message);
   if (transfer.is_sent()) report_progress(transfer);
 }
 
@@ -112,7 +112,7 @@ void ValueSender::handle_fragment(wire::PeerMessage& message) const {
   ack.set_transfer_id(fragment.transfer_id());
   ack.set_send_time(fragment.send_time());
   ack.set_received_bytes(context_.values.add_fragment(fragment));
-  context_.transport.send(fragment.origin(), Lane::kData, std::move(reply));
+  context_.transport.send(fragment.origin(), Lane::kData, reply);
 }
 
 void ValueSender::handle_ack(NodeId sender, const wire::ValueAck& ack) {

@@ -58,7 +58,7 @@ void Format2Settler::handle_query(NodeId sender, const wire::Format2Query& query
       *attempt.mutable_decision() = commit->second.decision;
     }
   }
-  owner_.node.transport.send(sender, Lane::kData, std::move(message));
+  owner_.node.transport.send(sender, Lane::kData, message);
 }
 
 void Format2Settler::handle_answer(const wire::Format2Answer& answer) {
