@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "disk/cpu_sharing.h"
 #include "storage/cell_batch.h"
 #include "storage/cell_cache.h"
 #include "storage/cell_verification.h"
@@ -27,6 +28,8 @@ constexpr double kWriterFlushFraction = 1.5;
 constexpr uint64_t kMaxRetainedBufferCount = 2;
 // In level 0 of one generation.
 constexpr double kStallingTableCount = 20;
+// Reading the clock for each consumed row would add a tenth to its cost.
+constexpr size_t kRowsPerCpuCheck = 64;
 
 std::optional<CellHead> find_stored_head(std::string_view key, const CellValue& stored) {
   const auto reference = stored ? find_reference(key, *stored) : std::nullopt;
@@ -344,6 +347,7 @@ Result<CellPage> CellDatabase::scan(const CellScan& scan, const CellSnapshot* sn
   size_t consumed_count = 0;
   bool is_full = false;
   for (; cursor->is_valid() && !is_full; cursor->advance()) {
+    if (consumed_count % kRowsPerCpuCheck == 0) share_cpu();
     if (scan.try_consume_cell && try_consume_row(scan, *cursor)) {
       ++consumed_count;
       continue;

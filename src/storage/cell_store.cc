@@ -56,13 +56,15 @@ class SnapshotOwner final : public StoreSnapshot {
 }  // namespace
 
 CellStore::CellStore(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool,
-                     std::shared_ptr<CellDatabase> database, const VolumeHeaders& headers)
+                     const std::shared_ptr<ThreadPool>& bulk_pool, std::shared_ptr<CellDatabase> database,
+                     const VolumeHeaders& headers)
     : executor_(executor),
       database_(std::move(database)),
       write_queue_(pool, 1),
       flush_queue_(pool, 1),
       counter_read_queue_(pool, kCounterReadConcurrency),
-      background_read_queue_(pool, kBackgroundReadConcurrency) {
+      background_read_queue_(pool, kBackgroundReadConcurrency),
+      summary_scan_queue_(bulk_pool, kBackgroundReadConcurrency) {
   for (const auto& [volume, header] : headers) {
     applied_indexes_[volume] = {header->applied_index, header->applied_index, header->applied_index};
   }
@@ -178,10 +180,10 @@ void CellStore::start_flush() {
 }
 
 template <typename Value, typename Work>
-void CellStore::execute_read(VolumeId volume, WorkClass work_class, Work work,
+void CellStore::execute_read(WorkQueue& queue, VolumeId volume, WorkClass work_class, Work work,
                              std::function<void(Value)> done) {
   executor_.execute(
-      get_read_queue(work_class), work_class,
+      queue, work_class,
       [work = std::move(work)] {
         thread_read_cost = {};
         return work().map([](Value value) { return std::pair(std::move(value), thread_read_cost); });
@@ -195,7 +197,7 @@ void CellStore::execute_read(VolumeId volume, WorkClass work_class, Work work,
 void CellStore::read(CellSpace space, std::string key, WorkClass work_class,
                      std::function<void(CellValue)> done) {
   execute_read(
-      space.volume, work_class,
+      get_read_queue(work_class), space.volume, work_class,
       [database = database_, space, key = std::move(key)] { return database->read(space, key); },
       std::move(done));
 }
@@ -203,7 +205,7 @@ void CellStore::read(CellSpace space, std::string key, WorkClass work_class,
 void CellStore::read_head(CellSpace space, std::string key, WorkClass work_class,
                           std::function<void(std::optional<CellHead>)> done) {
   execute_read(
-      space.volume, work_class,
+      get_read_queue(work_class), space.volume, work_class,
       [database = database_, space, key = std::move(key)] { return database->read_head(space, key); },
       std::move(done));
 }
@@ -220,8 +222,11 @@ void CellStore::scan(CellScan scan, WorkClass work_class, std::function<void(Cel
                                            done = std::move(done)](CellPage page) {
     if (!cancellation.is_cancelled()) done(std::move(page));
   };
+  WorkQueue& queue = scan.summarizes_large_cells && work_class != WorkClass::kCounter
+                         ? summary_scan_queue_
+                         : get_read_queue(work_class);
   execute_read(
-      volume, work_class,
+      queue, volume, work_class,
       [database = database_, scan = std::move(scan), handle]() -> Result<CellPage> {
         if (scan.cancellation.is_cancelled()) return CellPage{};
         return database->scan(scan, handle);
@@ -259,8 +264,8 @@ Duration CellStore::get_backpressure_delay() const {
 
 Task CellStore::create_close_task() const {
   database_->cancel_writes();
-  return [database = database_,
-          queues = std::vector{write_queue_, flush_queue_, counter_read_queue_, background_read_queue_}] {
+  return [database = database_, queues = std::vector{write_queue_, flush_queue_, counter_read_queue_,
+                                                     background_read_queue_, summary_scan_queue_}] {
     for (const WorkQueue& queue : queues) queue.wait_until_idle();
     database->close();
   };

@@ -20,7 +20,8 @@ struct AppliedIndexes {
 class CellStore {
  public:
   CellStore(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool,
-            std::shared_ptr<CellDatabase> database, const VolumeHeaders& headers);
+            const std::shared_ptr<ThreadPool>& bulk_pool, std::shared_ptr<CellDatabase> database,
+            const VolumeHeaders& headers);
 
   void write(StoreBatch batch, Task on_visible);
   void fork_cells(CellSpace source, StoreBatch batch, Task on_durable);
@@ -76,7 +77,8 @@ class CellStore {
   WorkQueue& get_read_queue(WorkClass work_class);
   // Runs the blocking `work`, and records its cost if it serves a counter.
   template <typename Value, typename Work>
-  void execute_read(VolumeId volume, WorkClass work_class, Work work, std::function<void(Value)> done);
+  void execute_read(WorkQueue& queue, VolumeId volume, WorkClass work_class, Work work,
+                    std::function<void(Value)> done);
 
   AsyncExecutor& executor_;
   std::shared_ptr<CellDatabase> database_;
@@ -84,6 +86,8 @@ class CellStore {
   WorkQueue flush_queue_;
   WorkQueue counter_read_queue_;
   WorkQueue background_read_queue_;
+  // For aggregates and digests, which no transfer of records paces. Its threads share their CPUs.
+  WorkQueue summary_scan_queue_;
   // The first group is running if `is_writing_`.
   std::deque<WriteGroup> groups_;
   bool is_writing_ = false;
