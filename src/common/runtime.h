@@ -25,6 +25,8 @@ struct LoopLoad {
   Duration queueing_delay{};
   // CPU time of the loop's thread divided by elapsed time, from 0 to 1.
   double busy_fraction = 0;
+  // The same for the time in which it was runnable, but other threads had the CPUs.
+  double run_queue_fraction = 0;
 };
 
 // Queues serve the earliest deadline first, which is a task's arrival plus this. A higher class therefore

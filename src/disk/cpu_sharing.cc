@@ -5,10 +5,10 @@
 
 #include <algorithm>
 #include <atomic>
-#include <fstream>
 #include <optional>
 #include <thread>
 
+#include "common/run_queue_clock.h"
 #include "disk/work_class.h"
 
 namespace twinstore {
@@ -30,14 +30,6 @@ constexpr Duration kTimerSlack = 1us;
 std::atomic<int> sharing_thread_count = 0;
 thread_local bool is_sharing = false;
 
-// For how long the calling thread has been runnable without running; 0 if the kernel does not tell.
-Duration read_run_queue_time() {
-  int64_t run_nanos = 0;
-  int64_t wait_nanos = 0;
-  std::ifstream("/proc/thread-self/schedstat") >> run_nanos >> wait_nanos;
-  return std::chrono::nanoseconds(wait_nanos);
-}
-
 class BurstPacer {
  public:
   BurstPacer() {
@@ -51,7 +43,7 @@ class BurstPacer {
   void pause_if_due() {
     if (SteadyClock::now() < burst_end_) return;
     if (++burst_count_ % kBurstsPerSample == 0) {
-      const Duration total = read_run_queue_time();
+      const Duration total = RunQueueClock().read_time();
       wait_ += (((total - std::exchange(run_queue_time_, total)) / kBurstsPerSample) - wait_) / 2;
     }
     // The wait and the pause together take at most this many bursts.
@@ -64,7 +56,7 @@ class BurstPacer {
  private:
   SteadyClock::time_point burst_end_;
   uint64_t burst_count_ = 0;
-  Duration run_queue_time_ = read_run_queue_time();
+  Duration run_queue_time_ = RunQueueClock().read_time();
   // The recent mean for each burst.
   Duration wait_{};
 };

@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "common/cpu_affinity.h"
+#include "common/run_queue_clock.h"
 
 namespace twinstore {
 namespace {
@@ -188,10 +189,15 @@ struct EventLoop::State {
     const Duration start_cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
     const auto finish_sample = [=, this] {
       const Duration elapsed = read_clock(CLOCK_BOOTTIME) - start;
-      const double busy =
-          std::clamp((read_clock(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time) * 1.0 / elapsed, 0.0, 1.0);
       const double weight = std::min(elapsed * 1.0 / kLoadWindow, 0.5);
-      load.busy_fraction += weight * (busy - load.busy_fraction);
+      const auto update_fraction = [&](double& fraction, Duration time) {
+        fraction += weight * (std::clamp(time * 1.0 / elapsed, 0.0, 1.0) - fraction);
+      };
+      update_fraction(load.busy_fraction, read_clock(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time);
+      // Any thread may run the loop.
+      thread_local const RunQueueClock kRunQueueClock;
+      const Duration total = kRunQueueClock.read_time();
+      update_fraction(load.run_queue_fraction, total - std::exchange(run_queue_time, total).value_or(total));
       // The cap lets the average recover quickly after the process was paused.
       const Duration delay = std::min<Duration>(elapsed - kLoadSampleInterval, 2 * kLoadWindow);
       load.queueing_delay += std::chrono::duration_cast<Duration>(weight * (delay - load.queueing_delay));
@@ -247,6 +253,8 @@ struct EventLoop::State {
   std::list<asio::signal_set> signal_sets;
   std::mt19937_64 generator = make_generator();
   LoopLoad load;
+  // At the end of the last sample.
+  std::optional<Duration> run_queue_time;
   bool is_sampling_load = true;
 };
 

@@ -6,6 +6,9 @@
 #include <future>
 #include <thread>
 
+#include "common/batching_interval.h"
+#include "common/cpu_affinity.h"
+
 namespace twinstore {
 namespace {
 
@@ -161,6 +164,24 @@ TEST(EventLoop, LoadReflectsLongTasks) {
   loop.post(spin);
   EXPECT_TRUE(loop.run_until(
       [&] { return loop.get_load().queueing_delay > 30ms && loop.get_load().busy_fraction > 0.05; }, 60s));
+}
+
+TEST(EventLoop, BatchesFullyWhileOtherThreadsTakeMostOfItsCpu) {
+  // These threads all inherit one CPU.
+  std::thread([] {
+    ASSERT_TRUE(set_cpu_affinity({get_cpu_affinity().back()}));
+    std::vector<std::jthread> competitors(7);
+    for (std::jthread& competitor : competitors) {
+      competitor = std::jthread([](const std::stop_token& token) {
+        while (!token.stop_requested()) continue;
+      });
+    }
+    EventLoop loop;
+    const Task spin = [&] { loop.post(spin); };
+    loop.post(spin);
+    EXPECT_TRUE(loop.run_until(
+        [&] { return get_batching_interval(loop) == 4ms && loop.get_load().busy_fraction < 0.5; }, 60s));
+  }).join();
 }
 
 }  // namespace
