@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/counter_service.h"
+#include "common/batching_interval.h"
 #include "common/moving_average.h"
 
 namespace twinstore {
@@ -24,7 +25,7 @@ constexpr double kReadQueueWindowCount = 0.5;
 constexpr double kCommitQueueWindowCount = 8;
 // While reads are not refused for them.
 constexpr double kLoneCommitQueueWindowCount = 2;
-// Below both of these, reads take nothing that commits wait for.
+// Below both of these, and while the loop does not batch, reads take nothing that commits wait for.
 constexpr Duration kMaxIdleLoopDelay = 5ms;
 constexpr Duration kMaxIdleReadLatency = 50ms;
 // Further ones of a request are ignored.
@@ -176,7 +177,9 @@ AdmissionController::AdmissionController(AdmissionLaw law, Runtime& runtime, Loa
       classes_{{{runtime, nullptr}, {runtime, &turn_}, {runtime, &turn_}}} {}
 
 bool AdmissionController::do_reads_compete() {
-  return runtime_.get_load().queueing_delay > kMaxIdleLoopDelay ||
+  // The delay alone dips whenever a window is small, and the commits of the reads of that moment would be
+  // refused.
+  return get_batching_interval(runtime_) > 0ns || runtime_.get_load().queueing_delay > kMaxIdleLoopDelay ||
          get_counter_window(RequestKind::kRead).get_mean_latency() > kMaxIdleReadLatency;
 }
 

@@ -474,6 +474,16 @@ TEST_P(AdmissionTest, BacklogOfCommitsRefusesReadsBeforeCommits) {
   EXPECT_TRUE(queue_counter("large", RequestKind::kCommit));
 }
 
+TEST_P(AdmissionTest, BacklogOfCommitsRefusesReadsOnlyIfTheCpuIsShort) {
+  counter_kind = RequestKind::kCommit;
+  runtime.load.busy_fraction = 0.2;
+  set_queueing(3000, 1000, 1ms);
+  runtime.run_for(5s);
+  EXPECT_TRUE(queue_counter("large", RequestKind::kRead));
+  runtime.load.run_queue_fraction = 0.7;
+  EXPECT_FALSE(queue_counter("large", RequestKind::kRead));
+}
+
 TEST_P(AdmissionTest, RequestsThatWaitForAFaultDoNotHoldUpOthers) {
   int request_count = 0;
   int started_count = 0;
