@@ -92,8 +92,13 @@ bool HandshakeQueue::has_ready_task() const {
   if (!tasks_.empty()) return true;
   if (accept_backlog_.is_empty() || unfinished_work_count_ >= kMaxWorkCountPerWorker * get_worker_count())
     return false;
-  if (accept_backlog_.has_light_task())
-    return get_load_() != HandlerLoad::kOverloaded || loop_.now() - last_light_time_ >= kLightInterval;
+  if (accept_backlog_.has_light_task()) {
+    // Time in which other threads had the CPU does not count, so that handshakes take the same share of what
+    // is left.
+    const Duration elapsed = loop_.now() - last_light_time_;
+    return get_load_() != HandlerLoad::kOverloaded || elapsed >= kRankedInterval ||
+           elapsed * (1 - loop_.get_load().run_queue_fraction) >= kLightInterval;
+  }
   return get_load_() == HandlerLoad::kNormal || loop_.now() - last_ranked_time_ >= kRankedInterval;
 }
 

@@ -314,7 +314,8 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_metrics_
 }
 
 HandlerLoad ApiService::get_load() const {
-  if (admission_.is_refusing_counters() || admission_.is_surge_waiting()) return HandlerLoad::kOverloaded;
+  if (admission_.is_saturated() || admission_.is_refusing_counters() || admission_.is_surge_waiting())
+    return HandlerLoad::kOverloaded;
   return admission_.has_waiting_counters() ? HandlerLoad::kCongested : HandlerLoad::kNormal;
 }
 
