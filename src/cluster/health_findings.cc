@@ -172,7 +172,9 @@ void add_service_findings(const ClusterMap& map, const StatusEvidence& evidence,
   add_name_finding(status, "VOLUME_LOGS_FULL", v1::HEALTH_CRITICAL,
                    "Volumes without room for a second copy of their log, which take only reads and deletions",
                    "Bring back or replace the missing disks, or add disks.",
-                   list_volumes_of_size(wire::VOLUME_SIZE_LOG_FULL));
+                   list_names(status.volumes(), [&](const auto& volume) {
+                     return map.get_volume(volume.id()).size() >= wire::VOLUME_SIZE_LOG_FULL;
+                   }));
   add_name_finding(status, "VOLUMES_LARGE", v1::HEALTH_OK,
                    "Volumes that take over a quarter of a disk, and will refuse data at half",
                    kLargeVolumeAction, list_volumes_of_size(wire::VOLUME_SIZE_LARGE));

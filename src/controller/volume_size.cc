@@ -15,8 +15,11 @@ constexpr double kMaxFraction = 0.5;
 constexpr double kSplitFraction = 0.05;
 constexpr uint64_t kMinSplitBytes = uint64_t{1} << 30;
 static_assert(kSplitFraction < kLargeFraction && kLargeFraction < kMaxFraction);
-// Below kFullFraction, at which all volumes of the disk would refuse writes.
+// A log-only member's volume takes no puts above the first, and no outcomes of other volumes' puts above the
+// second. At kFullFraction, all volumes of the disk would refuse writes.
 constexpr double kMaxLogFraction = 0.92;
+constexpr double kMaxOutcomeLogFraction = 0.94;
+static_assert(kMaxLogFraction < kMaxOutcomeLogFraction && kMaxOutcomeLogFraction < kFullFraction);
 // A state lasts until its threshold is undercut by this much.
 constexpr double kHysteresis = 0.02;
 
@@ -43,13 +46,13 @@ double get_fraction(const wire::DiskReport& report, uint64_t bytes) {
 }
 
 // A log-only member cannot trim, because its entries are the second copy of acknowledged writes.
-bool is_log_full(const ClusterView& view, const wire::VolumeInfo& volume) {
-  const double margin = volume.size() == wire::VOLUME_SIZE_LOG_FULL ? kHysteresis : 0;
+bool has_log_above(const ClusterView& view, const wire::VolumeInfo& volume, double fraction,
+                   wire::VolumeSize state) {
+  const double margin = volume.size() >= state ? kHysteresis : 0;
   return volume.lacks_room() &&
          std::ranges::any_of(volume.config().members(), [&](const wire::Member& member) {
            const wire::DiskReport* report = view.disks[member.disk()].report;
-           return member.is_log_only() && report != nullptr &&
-                  is_filled_above(*report, kMaxLogFraction - margin);
+           return member.is_log_only() && report != nullptr && is_filled_above(*report, fraction - margin);
          });
 }
 
@@ -83,7 +86,10 @@ bool exceeds_split_size(const ClusterView& view, const wire::VolumeInfo& volume)
 }
 
 wire::VolumeSize assess_volume_size(const ClusterView& view, const wire::VolumeInfo& volume) {
-  if (is_log_full(view, volume)) return wire::VOLUME_SIZE_LOG_FULL;
+  for (const auto& [fraction, state] : {std::pair(kMaxOutcomeLogFraction, wire::VOLUME_SIZE_LOG_EXHAUSTED),
+                                        std::pair(kMaxLogFraction, wire::VOLUME_SIZE_LOG_FULL)}) {
+    if (has_log_above(view, volume, fraction, state)) return state;
+  }
   const double large_margin = volume.size() == wire::VOLUME_SIZE_NORMAL ? 0 : kHysteresis;
   const double full_margin = volume.size() == wire::VOLUME_SIZE_FULL ? kHysteresis : 0;
   std::optional<wire::VolumeSize> size;

@@ -141,7 +141,7 @@ void Node::commit(RequestContext context, v1::CommitRequest request, Completion<
   schedule_deadline_tick(context);
   if (context.priority == WorkClass::kCounter) done = delays_.track_commit(std::move(done));
   reads_.get_copy_reader().record_commit(request);
-  Result<> space = space_guard_.reserve_space(request, done);
+  Result<> space = space_guard_.reserve_space(context, request, done);
   commit_transaction(outcomes_, context, std::move(request), std::move(space), std::move(done));
 }
 

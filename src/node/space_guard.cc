@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "common/keys.h"
 #include "transaction/outcome_location.h"
+#include "transaction/transaction_plan.h"
 
 namespace twinstore {
 namespace {
@@ -27,6 +28,13 @@ tl::unexpected<Error> make_refusal(std::string message) {
                               .message = std::move(message),
                               .retry_after_ms = kRetryAfterMs,
                               .is_disk_full = true});
+}
+
+tl::unexpected<Error> make_full_log_refusal(VolumeId volume) {
+  return make_refusal(
+      fmt::format("volume {} has one full copy, and no disk has room for more of its log; "
+                  "restore the missing disks or add disks",
+                  volume));
 }
 
 }  // namespace
@@ -72,8 +80,10 @@ void SpaceGuard::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbea
   }
 }
 
-Result<> SpaceGuard::reserve_space(const v1::CommitRequest& request, Completion<v1::CommitResponse>& done) {
-  if (Result<> allowed = check_map(request); !allowed || accounts_.empty() || request.mutations().empty())
+Result<> SpaceGuard::reserve_space(const RequestContext& caller, const v1::CommitRequest& request,
+                                   Completion<v1::CommitResponse>& done) {
+  if (Result<> allowed = check_map(caller, request);
+      !allowed || accounts_.empty() || request.mutations().empty())
     return allowed;
   Reservation reservation = compute_charges(request);
   for (const Charge& charge : reservation) {
@@ -155,8 +165,8 @@ Result<> SpaceGuard::check_room(const Charge& charge) const {
             .retry_after_ms = kSettleTime / 1ms});
 }
 
-Result<> SpaceGuard::check_map(const v1::CommitRequest& request) const {
-  if (!is_any_full_) return {};
+Result<> SpaceGuard::check_map(const RequestContext& caller, const v1::CommitRequest& request) const {
+  if (!is_any_full_ || std::ranges::all_of(request.mutations(), &v1::Mutation::has_delete_)) return {};
   for (const v1::Mutation& mutation : request.mutations()) {
     const wire::VolumeInfo* volume = map_.find_volume(map_.find_key_volume(mutation.key()));
     if (volume == nullptr || mutation.has_delete_()) continue;
@@ -166,18 +176,19 @@ Result<> SpaceGuard::check_map(const v1::CommitRequest& request) const {
                       "spread the records over more tags, or delete some",
                       volume->id(), mutation.key()));
     }
-    if (volume->size() == wire::VOLUME_SIZE_LOG_FULL) {
-      return make_refusal(
-          fmt::format("volume {} has one full copy, and no disk has room for more of its log; "
-                      "restore the missing disks or add disks",
-                      volume->id()));
-    }
+    if (volume->size() >= wire::VOLUME_SIZE_LOG_FULL) return make_full_log_refusal(volume->id());
     for (const wire::Member& member : volume->config().members()) {
       const wire::DiskInfo& disk = map_.get_disk(member.disk());
       if (disk.is_full())
         return make_refusal(fmt::format("disk {} of volume {} is full; delete records or add disks",
                                         disk.name(), volume->id()));
     }
+  }
+  for (const std::string& name : list_transaction_names(caller, request)) {
+    const wire::VolumeInfo* volume =
+        map_.find_volume(find_outcome_volume(map_, make_name_cell(request.transaction_id(), name)));
+    if (volume != nullptr && volume->size() == wire::VOLUME_SIZE_LOG_EXHAUSTED)
+      return make_full_log_refusal(volume->id());
   }
   return {};
 }

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "cluster/cluster_map.h"
+#include "common/request_context.h"
 #include "common/result.h"
 #include "replication/context.h"
 #include "twinstore/v1/record.pb.h"
@@ -34,7 +35,8 @@ class SpaceGuard {
   void handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat);
 
   // The space stays reserved until shortly after `done` has been called.
-  Result<> reserve_space(const v1::CommitRequest& request, Completion<v1::CommitResponse>& done);
+  Result<> reserve_space(const RequestContext& caller, const v1::CommitRequest& request,
+                         Completion<v1::CommitResponse>& done);
 
  private:
   // The bytes that a commit will write to one disk.
@@ -59,7 +61,7 @@ class SpaceGuard {
     Time period_end{};
   };
 
-  [[nodiscard]] Result<> check_map(const v1::CommitRequest& request) const;
+  [[nodiscard]] Result<> check_map(const RequestContext& caller, const v1::CommitRequest& request) const;
   [[nodiscard]] Reservation compute_charges(const v1::CommitRequest& request) const;
   [[nodiscard]] Result<> check_room(const Charge& charge) const;
   void release_space(const Reservation& reservation);

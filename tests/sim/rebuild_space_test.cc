@@ -223,8 +223,8 @@ TEST_F(RebuildSpaceTest, LogWithoutRoomStopsOnlyItsOwnVolume) {
   EXPECT_TRUE(is_committed(overwrite_record(log_volume)));
 }
 
-// Known issue N7: a volume that refuses puts still logs the outcomes of its keyspace's other commits.
-TEST_F(RebuildSpaceTest, LogWithoutRoomIsExpectedToFillItsDiskWithOutcomes) {
+// N7: a volume that refuses puts still logs the outcomes of its keyspace's other commits.
+TEST_F(RebuildSpaceTest, LogWithoutRoomRefusesOutcomesBeforeTheyFillItsDisk) {
   const VolumeId log_volume = fail_disk_without_replacement();
   while (
       is_committed(get_scenario().put(find_volume_key(log_volume), fmt::format("{:x<4000}", ++write_count_))))
@@ -235,15 +235,38 @@ TEST_F(RebuildSpaceTest, LogWithoutRoomIsExpectedToFillItsDiskWithOutcomes) {
   VolumeId other_volume = 1;
   while (get_volume(other_volume).lacks_room()) ++other_volume;
   const std::string key = find_volume_key(other_volume);
-  for (int index = 0; index < 10'000 && get_max_used_percent() < 95; ++index) {
-    const std::string id = fmt::format("{:x<100}", index);
-    if (find_outcome_volume(get_cluster().get_map(), {std::string(get_keyspace_name(key)), id}) != log_volume)
-      continue;
-    ASSERT_TRUE(is_committed(get_scenario().commit(make_put(id, key, std::to_string(++write_count_)))));
+  int id_count = 0;
+  const auto make_id = [&](bool is_in_log_volume) {
+    while (true) {
+      std::string id = fmt::format("{:x<100}", ++id_count);
+      const OutcomeCellId cell{std::string(get_keyspace_name(key)), id};
+      if ((find_outcome_volume(get_cluster().get_map(), cell) == log_volume) == is_in_log_volume) return id;
+    }
+  };
+  const auto put_record = [&](bool has_outcome_in_log_volume) {
+    return get_scenario().commit(
+        make_put(make_id(has_outcome_in_log_volume), key, std::to_string(++write_count_)));
+  };
+  int outcome_count = 0;
+  int refusal_count = 0;
+  while (id_count < 10'000 && refusal_count < 100) {
+    const Result<v1::CommitResponse> response = put_record(true);
+    if (!response)
+      ASSERT_THAT(response.error().message, testing::HasSubstr("no disk has room for more of its log"));
+    ++(is_committed(response) ? outcome_count : refusal_count);
     run_for(500ms);
+    ASSERT_LT(get_max_used_percent(), 95);
   }
-  ASSERT_GE(get_max_used_percent(), 95) << "the bug is fixed: require under 95%";
-  GTEST_SKIP() << "expected failure: outcomes in a log that cannot be trimmed fill its disk";
+  EXPECT_GT(outcome_count, 0);
+  EXPECT_GT(refusal_count, 0);
+  EXPECT_TRUE(has_finding("VOLUME_LOGS_FULL"));
+  EXPECT_TRUE(is_committed(put_record(false)));
+  v1::CommitRequest deletion = make_put(make_id(true), key, "");
+  deletion.mutable_mutations(0)->mutable_delete_();
+  EXPECT_TRUE(is_committed(get_scenario().commit(deletion)));
+
+  get_scenario().require_recovery();
+  EXPECT_TRUE(is_committed(put_record(true)));
 }
 
 TEST_F(RebuildSpaceTest, LogThatMovedBetweenDisksSurvivesTheLossOfTheFullCopy) {

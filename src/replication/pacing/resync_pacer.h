@@ -40,7 +40,7 @@ class ResyncPermit {
   virtual ~ResyncPermit() = default;
   // A reply of `reply_bytes` has lowered ResyncDemand::remaining_bytes by `progress_bytes`.
   virtual void record_progress(size_t reply_bytes, int64_t progress_bytes) = 0;
-  // Whether the rest of a snapshot fits on a target disk with this usage. If not, the holder must not fetch.
+  // Whether a snapshot may continue on a target disk with this usage. If not, the holder must not fetch.
   [[nodiscard]] virtual bool check_space(uint64_t used_bytes, uint64_t capacity_bytes) = 0;
 };
 
