@@ -29,6 +29,7 @@ struct WorkloadArguments {
   std::optional<double> misbehaving_fraction;
   std::optional<double> lookup_skew;
   std::string office_site;
+  std::string lookup_token;
   bool skips_check = false;
   bool prints_json = false;
 };
@@ -44,6 +45,7 @@ WorkloadSpec make_spec(const WorkloadArguments& arguments) {
   spec.misbehaving_fraction = arguments.misbehaving_fraction.value_or(spec.misbehaving_fraction);
   spec.lookup_skew = arguments.lookup_skew.value_or(spec.lookup_skew);
   spec.office_site = arguments.office_site;
+  spec.lookup_token = arguments.lookup_token;
   if (arguments.preload_mb) spec.preload_bytes = uint64_t{*arguments.preload_mb} * 1'000'000;
   spec.records_history = !arguments.skips_check;
   return spec;
@@ -150,6 +152,8 @@ void add_workload_command(CLI::App& app) {
   command.add_option("--misbehaving-fraction", arguments->misbehaving_fraction,
                      "The share of arrivals that ignore Retry-After and reconnect for each attempt");
   command.add_option("--lookup-skew", arguments->lookup_skew, "The Zipf exponent of the customers looked up");
+  command.add_option("--lookup-token", arguments->lookup_token, "The token of lookups, such as a reader's")
+      ->envname("TWINSTORE_LOOKUP_TOKEN");
   command.add_option("--site", arguments->office_site, "Only this site's offices send, at the whole rate");
   auto* history_option =
       command.add_option("--history", arguments->history_path, "Write the history to this file")

@@ -81,6 +81,8 @@ struct WorkloadSpec {
   std::string office_name;
   // If not empty, only the offices of this site send, and the rates are theirs.
   std::string office_site;
+  // If not empty, lookups use this token, such as a reader's, and never misbehave.
+  std::string lookup_token;
   // Part of every key, so that runs on one cluster do not share records. Empty: a random one is chosen.
   std::string run_id;
   // A history takes about 1 KB of memory per counter transaction. read_back() requires it.

@@ -65,7 +65,10 @@ Worker::Worker(EventLoop& loop, const std::shared_ptr<TlsContext>& tls, const Wo
     misbehaving_clients_.emplace_back(
         loop, tls, office_config, static_cast<size_t>(std::ceil(kMisbehavingConnectionCount * office.share)),
         spec.has_shared_address, std::bind_front(&Worker::observe_attempt, this));
-    clients_.push_back(std::make_unique<Client>(loop, connections_, std::move(office_config)));
+    clients_.push_back(std::make_unique<Client>(loop, connections_, office_config));
+    if (spec.lookup_token.empty()) continue;
+    office_config.token = spec.lookup_token;
+    lookup_clients_.push_back(std::make_unique<Client>(loop, connections_, std::move(office_config)));
   }
   office_distribution_ = {shares.begin(), shares.end()};
   for (size_t index = 0; index < kTrafficClassCount; ++index) {
@@ -128,12 +131,14 @@ void Worker::create_arrival(TrafficClass traffic_class, bool is_closed_loop, Tim
   const auto class_index = static_cast<size_t>(traffic_class);
   const size_t office_index = office_distribution_(random_);
   const Office& office = offices_[office_index];
-  const bool is_misbehaving = std::bernoulli_distribution(spec_.misbehaving_fraction)(random_);
+  const bool has_own_token = traffic_class == TrafficClass::kLookup && !lookup_clients_.empty();
+  const bool is_misbehaving =
+      std::bernoulli_distribution(spec_.misbehaving_fraction)(random_) && !has_own_token;
   const bool is_background = traffic_class == TrafficClass::kBatch || traffic_class == TrafficClass::kReport;
+  const auto& clients = has_own_token ? lookup_clients_ : clients_;
   const auto arrival = std::make_shared<Arrival>(Arrival{
-      .session = {clients_[office_index].get(),
-                  is_misbehaving ? &misbehaving_clients_[office_index] : nullptr, history_,
-                  &handle_wrong_answer_,
+      .session = {clients[office_index].get(), is_misbehaving ? &misbehaving_clients_[office_index] : nullptr,
+                  history_, &handle_wrong_answer_,
                   traffic_class == TrafficClass::kBatch && is_priority_raised_ ? WorkClass::kCounter
                                                                                : kPriorities[class_index],
                   scheduled_start + (is_background ? spec_.background_timeout : spec_.counter_timeout)},

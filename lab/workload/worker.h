@@ -99,6 +99,8 @@ class Worker {
   ConnectionSet connections_;
   // One per office: each has its own routes, view of failed nodes, and retry budget.
   std::vector<std::unique_ptr<Client>> clients_;
+  // Likewise, or empty without WorkloadSpec::lookup_token.
+  std::vector<std::unique_ptr<Client>> lookup_clients_;
   std::deque<MisbehavingClient> misbehaving_clients_;
   std::unique_ptr<HttpClient> bulk_connections_;
   std::map<std::string, std::unique_ptr<Client>> bulk_clients_;

@@ -21,6 +21,11 @@ class FakeStore final : public HttpHandler {
     if (refuses_batch && find_header(head.headers, "twinstore-priority") == "batch") {
       return tl::unexpected(make_error_response({ErrorCode::kResourceExhausted, "busy", 1000}));
     }
+    if (head.target.ends_with("/Get") || head.target.ends_with("/Commit")) {
+      // Only lookups name no priority.
+      const bool is_lookup = !find_header(head.headers, "twinstore-priority");
+      EXPECT_EQ(find_header(head.headers, "authorization"), is_lookup ? "Bearer reader" : "Bearer test");
+    }
     return [this, target = head.target](const std::string& body, const HttpResponder& respond) {
       respond({.body = execute_call(target.substr(target.rfind('/') + 1), body)});
     };
@@ -140,7 +145,8 @@ class WorkloadRunnerTest : public testing::Test {
                             .min_batch_records = 5,
                             .max_batch_records = 10,
                             .counter_timeout = 60s,
-                            .preload_bytes = 3'000'000};
+                            .preload_bytes = 3'000'000,
+                            .lookup_token = "reader"};
     auto workload = Workload::create(spec, directory_ / "client.json");
     ASSERT_TRUE(workload) << workload.error().message;
     workload_ = *std::move(workload);
