@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Write the topology, configuration and certificates of a benchmark cluster with one node per machine."""
+"""Write the topology, configuration and certificates of a benchmark cluster on separate machines."""
 
 import argparse
 import subprocess
@@ -10,12 +10,13 @@ CONTROLLERS = {"north-c1": "north", "north-c2": "north", "south-c1": "south", "s
 
 
 def format_topology(arguments: argparse.Namespace) -> str:
-    disks = [f"d{index + 1:02}" for index in range(arguments.disks_per_node)]
+    disks = [f"d{index + 1:02}" for index in range(arguments.disks_per_machine)]
     lines = ["version = 1", 'sites = ["north", "south"]', f"disk_groups_per_site = {arguments.disk_groups}"]
     lines += arguments.setting
     for site, hosts in (("north", arguments.north), ("south", arguments.south)):
         for index, host in enumerate(hosts):
-            lines += ["[[nodes]]", f'name = "{site}-{index + 1:02}"', f'site = "{site}"', f"disks = {disks}"]
+            lines += ["[[machines]]", f"cores = {arguments.cores}"] if arguments.cores else ["[[nodes]]"]
+            lines += [f'name = "{site}-{index + 1:02}"', f'site = "{site}"', f"disks = {disks}"]
             lines += [f'peer_address = "{host}:7400"', f'client_address = "{host}:7443"']
     for index, ((name, site), host) in enumerate(zip(CONTROLLERS.items(), arguments.controllers, strict=True)):
         port = 7500 + 10 * index
@@ -30,7 +31,8 @@ def main() -> None:
     parser.add_argument("--north", nargs="+", required=True, metavar="HOST")
     parser.add_argument("--south", nargs="+", required=True, metavar="HOST")
     parser.add_argument("--controllers", nargs=5, required=True, metavar="HOST", help=", ".join(CONTROLLERS))
-    parser.add_argument("--disks-per-node", type=int, default=12)
+    parser.add_argument("--disks-per-machine", type=int, default=12)
+    parser.add_argument("--cores", type=int, help="each machine runs the default nodes for this many; if unset, one")
     parser.add_argument("--disk-groups", type=int, default=4, help="per site")
     parser.add_argument("--setting", action="append", default=[], help="such as 'storage.cache_mib = 4096'")
     parser.add_argument("--output", type=Path, required=True, help="the cluster directory; copy it to every machine")

@@ -182,6 +182,10 @@ def format_rate(phase: Phase, kind: str) -> str:
     return f"{rate:,.0f} ({failed_count:,})" if failed_count else f"{rate:,.0f}" if rate else ""
 
 
+def format_gaps(phase: Phase) -> str:
+    return format_spread(result["gap_s"] for result in phase.results if "gap_s" in result)
+
+
 def format_last_machines(phase: Phase) -> str:
     """Compare the last nodes, or under steady load those with the slowest requests, with the median node."""
     ranks = phase.finish_times or {node: figures.get("request_ms", 0) for node, figures in phase.machines.items()}
@@ -230,6 +234,7 @@ def print_tables(phases: list[Phase], events: list[Record]) -> None:
         {
             "Seconds": lambda phase: format_number(phase.end - phase.start),
             "50%; 90%; all finished, s": lambda phase: format_spread(phase.finish_times.values()),
+            "Each generator's longest gap, s": format_gaps,
             "Transactions/s": lambda phase: format_rate(phase, "transaction"),
             "Transaction": lambda phase: format_requests(phase, "transaction"),
             "Its read": lambda phase: format_requests(phase, "read"),
@@ -294,11 +299,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="holds every machine's records, at any depth")
     parser.add_argument("--phases", nargs="+", help="all if unset")
-    parser.add_argument("--repair-phase", default="rebuild", help="a node finishes it with its last fetch")
+    parser.add_argument("--repair-phase", default="rebuild", help="a suffix; a node finishes with its last fetch")
     arguments = parser.parse_args()
     records = read_records(arguments.directory)
     phases = [
-        build_phase(name, results, records, name == arguments.repair_phase)
+        build_phase(name, results, records, name.endswith(arguments.repair_phase))
         for name, results in group_by_name(records["phase"]).items()
         if not arguments.phases or name in arguments.phases
     ]

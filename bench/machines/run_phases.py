@@ -33,7 +33,7 @@ def run_command(arguments: argparse.Namespace, command: list[str]) -> int:
 
 
 def run_steps(arguments: argparse.Namespace, options: list[str]) -> int:
-    command = ["twinstore-bench", "load", "twinstore", arguments.config, *options]
+    command = ["twinstore-bench", "load", arguments.system, arguments.target, *options]
     wrong_answer_count = 0
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as generator:
         assert generator.stdout is not None
@@ -96,6 +96,11 @@ def convert_class_results(results: Record) -> Record:
     return {name: results[name] for name in ("succeeded_count", "p50_ms", "p99_ms")} | {"failed_count": failed_count}
 
 
+def find_longest_gap_s(gaps: list[Record], start: float, end: float) -> float:
+    """Of the volumes' longest gaps that began between `start` and `end`; 0 if there is none."""
+    return max((gap["length_s"] for gap in gaps if start <= gap["start"] < end), default=0)
+
+
 def run_workload(arguments: argparse.Namespace, options: list[str]) -> int:
     cluster = Cluster(arguments.config, arguments.surviving_site)
     phases = [phase.split(":") for phase in arguments.phases]
@@ -129,12 +134,14 @@ def run_workload(arguments: argparse.Namespace, options: list[str]) -> int:
     gaps = [gap | {"start": gap["start_s"] + offset_s} for gap in check.pop("service_gaps")]
     for (name, _), phase in zip(phases, results["workload"]["phases"][1:], strict=True):
         start = phase["start_s"] + offset_s
+        end = start + phase["duration_s"]
         append_record(
             arguments.output,
             "phase",
             name=name,
             start=start,
-            end=start + phase["duration_s"],
+            end=end,
+            gap_s=find_longest_gap_s(gaps, start - FAULT_WINDOW_S, end - FAULT_WINDOW_S),
             transaction=convert_class_results(phase["classes"]["counter"]),
             lookup=convert_class_results(phase["classes"]["lookup"]),
         )
@@ -155,8 +162,9 @@ def main() -> int:
     command.add_argument("name", help="this machine's name in sample_machine.py")
     command.set_defaults(run=run_command)
     steps = modes.add_parser("steps", help="steps of twinstore-bench load; they begin late if its preload is slow")
-    steps.add_argument("config", type=Path, help="the cluster's client.json")
+    steps.add_argument("target", help="the cluster's client.json, or a libpq connection string")
     steps.add_argument("steps", nargs="+", metavar="NAME:SECONDS:RATE:LOOKUP_RATE")
+    steps.add_argument("--system", choices=["twinstore", "postgresql"], default="twinstore")
     steps.set_defaults(run=run_steps)
     workload = modes.add_parser("workload", help="twinstore-lab workload, which warms up until --start-time")
     workload.add_argument("config", type=Path, help="the cluster's client.json")
