@@ -64,3 +64,19 @@ The window grew until the shortest round trip showed a queue, and live data paid
 | No allowance for jitter, and a minimum of 0.2 ms | 4 | 1.13x, against 1.43x | 61 |
 
 The p99 omits the first 2 s, and its mean over four seeds varies by about 0.07x. The chosen values were not measured in the lab, where one run had given 1.49x.
+
+### The sixteenth is reverted
+
+[On 48 machines](../measurements/where-the-time-goes.md#5786da36) the window with a sixteenth carried 550 to 870 MB/s of 1,250 for the first 30 s, and reached 1,100 only after 60 s. The sources had data waiting throughout.
+The link's median round trip rose by 0.8 ms under the load. We infer that the tunnels' CPUs added that, and that the window took it for a queue until its minimum, which covers 10 to 20 s, had followed.
+
+Independent jitter and pauses do not reproduce it: the pacer's model stayed at 100% with an eighth, and the sixteenth was not run on them. A delay that grows with the utilization does. From 5 to 20 s, with 24 senders and 0.3 ms of jitter:
+
+| Delay at full load, ms | 0.8 | 1 | 1.2 | 1.5 | 2 |
+|---|---|---|---|---|---|
+| A sixteenth; 16% | 97% | 82% | 68% | 55% | 41% |
+| An eighth; 8% | 100% | 99% | 89% | 74% | 56% |
+
+The threshold is an eighth again, and `MillisecondOfDelayThatGrowsWithTheRateIsNoQueue` fails with a sixteenth. The price is the table above: about 1.3x instead of 1.19x on a slow link.
+The free share stays at 16%. A first decrease leaves 80% either way, and with 8% `KeyspacesAreMirroredInTheOrderOfTheirRepairPriorities` fails by one volume, because each source orders only its own copies.
+A larger delay still slows the start. A better rule would test whether a decrease removes the delay, as it does a queue; that was not built.

@@ -11,6 +11,7 @@ namespace twinstore {
 namespace {
 
 constexpr Duration kInterval = 50ms;
+constexpr Duration kUtilizationPeriod = 20ms;
 
 struct LinkOptions {
   double bytes_per_second = 1.25e9;
@@ -22,6 +23,8 @@ struct LinkOptions {
   Duration mean_jitter{};
   // The same for all round trips of one node in one interval, as when its CPU is withheld.
   Duration mean_pause{};
+  // Added to each round trip in proportion to the link's recent utilization, as by tunnels on busy CPUs.
+  Duration full_load_delay{};
   ControlOptions control;
   // Data beyond this much of the queue waits at its senders, so heartbeats overtake it.
   Duration buffer = Duration::max();
@@ -49,8 +52,9 @@ class SimulatedLink {
       const std::chrono::duration<double> send_time(
           static_cast<double>(message.fetch_reply().fragment().data().size()) / options.bytes_per_second);
       idle_time_ = runtime_.now() + get_queue() + std::chrono::ceil<Duration>(send_time);
+      utilization_ += send_time / kUtilizationPeriod;
       // Each node sends to its own counterpart.
-      runtime_.schedule(get_queue() + options.round_trip_time + draw_exponential(options.mean_jitter),
+      runtime_.schedule(get_queue() + get_path_delay() + draw_exponential(options.mean_jitter),
                         [this, target, sequence = message.fetch_reply().fragment().sequence()] {
                           pacers_[target - options.node_count - 1].get_link_sender().handle_ack(sequence);
                         });
@@ -93,6 +97,10 @@ class SimulatedLink {
  private:
   [[nodiscard]] Duration get_queue() const { return std::max(0ns, idle_time_ - runtime_.now()); }
 
+  [[nodiscard]] Duration get_path_delay() const {
+    return options.round_trip_time + std::chrono::ceil<Duration>(options.full_load_delay * utilization_);
+  }
+
   [[nodiscard]] Duration get_live_delay() const {
     if (options.live_bytes_per_second == 0) return 0ns;
     return std::chrono::ceil<Duration>(1s * live_backlog_bytes_ / options.live_bytes_per_second) +
@@ -101,6 +109,7 @@ class SimulatedLink {
 
   void send_live_data() {
     runtime_.schedule(1ms, [this] { send_live_data(); });
+    utilization_ *= 1 - (1.0ms / kUtilizationPeriod);
     live_backlog_bytes_ += options.live_bytes_per_second / 1000;
     const double bytes = std::min(live_backlog_bytes_,
                                   options.bytes_per_second / (get_queue() > options.buffer ? 4000 : 1000));
@@ -126,8 +135,8 @@ class SimulatedLink {
     }
     const Duration pause = draw_exponential(options.mean_pause);
     for (NodeId peer = options.node_count + 1; peer <= 2 * options.node_count; ++peer) {
-      const Duration round_trip_time = options.round_trip_time + std::min(get_queue(), options.buffer) +
-                                       pause + draw_exponential(options.mean_jitter);
+      const Duration round_trip_time = get_path_delay() + std::min(get_queue(), options.buffer) + pause +
+                                       draw_exponential(options.mean_jitter);
       // The echo waits for the peer's next heartbeat.
       runtime_.schedule(
           round_trip_time + kInterval * (peer - options.node_count) / options.node_count,
@@ -148,6 +157,7 @@ class SimulatedLink {
   std::deque<RepairPacer> pacers_;
   Time idle_time_{};
   double live_backlog_bytes_ = 0;
+  double utilization_ = 0;
   uint32_t reply_count_ = 0;
 };
 
@@ -171,6 +181,12 @@ TEST(RepairPacer, JitterAndPausesAreNotLoad) {
     EXPECT_GT(steady.utilization, 0.8);
     EXPECT_LT(steady.p99_queue, 40ms);
   }
+}
+
+TEST(RepairPacer, MillisecondOfDelayThatGrowsWithTheRateIsNoQueue) {
+  SimulatedLink link({.bytes_per_second = 100e6, .mean_jitter = 300us, .full_load_delay = 1ms});
+  link.measure(5s);
+  EXPECT_GT(link.measure(15s).utilization, 0.9);
 }
 
 TEST(RepairPacer, LongerRouteIsNotLoad) {

@@ -6,9 +6,10 @@ namespace twinstore {
 namespace {
 
 // A delay is a queue above the sum of this time, a fraction of the round trip and some variations. The
-// variation is bounded, so that the bursts of live data do not pass for jitter.
+// variation is bounded, so that the bursts of live data do not pass for jitter. A lower threshold mistakes
+// the senders' own processing for a queue: see journal/decisions/repair-latency.md.
 constexpr Duration kMinThreshold = 500us;
-constexpr int kRoundTripDivisor = 16;
+constexpr int kRoundTripDivisor = 8;
 constexpr int kVariationFactor = 2;
 constexpr Duration kMaxVariation = 2ms;
 // A decrease leaves this share of the link free, so that the minimum round trip shows again.
