@@ -62,6 +62,7 @@ Each page has a subsystem's reusable rules, with the failure or wrong guess behi
 - [The commit path against PostgreSQL and 160e5a6](measurements/commit-path-against-postgresql.md)
 - [Throughput](measurements/throughput.md)
 - [Where the time goes, on 48 machines](measurements/where-the-time-goes.md)
+- [Against PostgreSQL on four machines](measurements/postgresql-on-four-machines.md)
 
 ## Bugs
 

@@ -5,6 +5,8 @@
 With one node per machine, which resource limits counter latency, the highest rate, a site's failover and its rebuild: the nodes' own computing, sending, the disks, or waiting for each other?
 One machine cannot tell, because 48 nodes share its cores, its loopback and its one disk, and none of them is slower than the others. The brief's full size is 48 nodes, so no smaller cluster answers it.
 The second run asks which of the first one's findings remain after the partner commit, the cheaper messages, the staged values and the new detection of stalls.
+The third asks whether the release's gates hold at that size: the service gap under 20,000 lookups a second, the time and counter p99 of a rebuild, and the rate of a restore.
+Each depends on 48 nodes with their own cores and devices. It adds a store of six machines while backups are measured.
 
 ## Setup
 
