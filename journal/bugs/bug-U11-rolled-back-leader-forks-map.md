@@ -10,3 +10,10 @@ Model-written.
 - **Rejected:** stopping the running members to read their logs. Each restart of the witness during a link cut would risk the 10 s stall.
 - **Tests:** `OneWitnessTest.RolledBackLeaderDoesNotResumeWithoutAnEntryThatNoOtherMemberApplied`, and the two beside it, which must resume.
 - **Cost:** one blocking read of the log whenever a controller appears, disappears or restarts in that state. A leader that crashes after it has sent an entry to one site, and before its own sync, looks rolled back, and waits for the link or for a confirmation.
+
+## An outdated voter completed an earlier quorum
+
+- **Found** by a model-written review of that change, before any release. The change let a voter from before the last voter record resume if it could not be elected.
+- **Cause:** it could still vote. Two members were removed while cut off, and kept running. A third was rolled back to before their removal, and the three elected a leader among the earlier five.
+- **Fix:** such a voter resumes only if every controller is present, and no other running member is behind the record. In 306 seeds of blackouts, four needed a confirmation both before and after.
+- **Tests:** `OneWitnessTest.RolledBackVoterDoesNotResumeBeside*`. Both schedules forked the map without the fix.

@@ -268,7 +268,7 @@ TEST(StartPolicy, StalledMemberWithEntriesThatMayBeCommittedNeverYields) {
 // Member 3 is leaving, so etcd needs either two of the first three, or three of four.
 TEST(StartPolicy, OutdatedVoterResumesOnlyIfItCannotBeElected) {
   StartEvidence evidence =
-      make_evidence({kRestarted, kRestartedBehind, kRestartedBehind, kRestartedBehind, kAbsent});
+      make_evidence({kRestarted, kRestartedBehind, kRestartedBehind, kRestartedBehind, kRestartedBehind});
   for (auto& [id, status] : evidence.present) {
     status.mutable_state()->mutable_voters()->Truncate(3);
     status.mutable_state()->set_leaving_voter(3);
@@ -279,6 +279,11 @@ TEST(StartPolicy, OutdatedVoterResumesOnlyIfItCannotBeElected) {
   evidence.present[3].set_log_index(9);
   for (const PeerId id : {0, 1, 3}) EXPECT_EQ(decide_action(evidence, id), StartAction::kResume);
   EXPECT_EQ(decide_action(evidence, 2), StartAction::kWait);
+
+  // An absent former voter may still run, and ask for its vote.
+  StartEvidence with_absent_member = evidence;
+  with_absent_member.present.erase(kWitnessId);
+  EXPECT_EQ(decide_action(with_absent_member, 3), StartAction::kWait);
 
   // Its log may be from when it was the only voter.
   for (auto& [id, status] : evidence.present) status.mutable_state()->set_generation(2);

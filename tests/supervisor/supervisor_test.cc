@@ -260,6 +260,49 @@ TEST_F(OneWitnessTest, FormerVotersDoNotResumeOnTheirOldData) {
   expect_map_survives(kPinned);
 }
 
+// Two removed members still run with the earlier voters, among which the rolled-back one completes a quorum.
+TEST_F(OneWitnessTest, RolledBackVoterDoesNotResumeBesideRunningFormerVoters) {
+  const Indexes removed = {kSouth2, kWitness1};
+  ASSERT_TRUE(move_leadership(kSouth1));
+  save_image(kSouth1);
+  cut_network(removed, kPinned);
+  request_voters(kPinned);
+  ASSERT_TRUE(wait_for_record(kNorth2, {3}) && commit_revision(kNorth1));
+  run_for(1s);
+  kill_controllers({kSouth1});
+  restore_image(kSouth1);
+  heal_network();
+  cut_network(removed, kNorth);
+  cut_network({kNorth1}, {kNorth2});
+  start_controllers({kSouth1});
+  expect_stopped({kSouth1}, "a majority lacks log entries");
+  heal_network();
+  expect_map_survives(kPinned);
+}
+
+// A running voter has missed the end of the pin, and it and the rolled-back one are two of the earlier three.
+TEST_F(OneWitnessTest, RolledBackVoterDoesNotResumeBesideARunningVoterThatMissedAChange) {
+  ASSERT_TRUE(move_leadership(kSouth1));
+  request_voters(kPinned);
+  ASSERT_TRUE(wait_until([&] { return has_requested_voters(); }) && commit_revision(kSouth1));
+  save_image(kSouth1);
+  ASSERT_TRUE(commit_revision(kSouth1));
+  run_for(1s);
+  cut_network({kNorth2}, kFive);
+  request_voters(kFive);
+  ASSERT_TRUE(wait_for_record(kNorth1, {5}) && commit_revision(kSouth1));
+  run_for(1s);
+  kill_controllers({kSouth1});
+  restore_image(kSouth1);
+  heal_network();
+  const Indexes others = {kNorth1, kNorth2, kSouth2, kWitness1};
+  cut_network(others, others);
+  start_controllers({kSouth1});
+  expect_stopped({kSouth1}, "a majority lacks log entries");
+  heal_network();
+  expect_map_survives(kFive);
+}
+
 // Two of the three remaining voters lack the witness's last entry, which no quorum can have committed.
 TEST_F(OneWitnessTest, BlackoutEndsIfOnlyTheLeavingVoterHasTheLastEntry) {
   ASSERT_TRUE(move_leadership(kWitness1));

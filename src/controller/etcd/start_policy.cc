@@ -53,11 +53,18 @@ struct Census {
     }
     configurations = list_configurations(record);
     for (const Status* status : sources) {
+      if (status->phase() != wire::MEMBER_PHASE_STOPPED &&
+          std::max(status->log_commit_index(), status->applied_index()) < record.voter_record_index()) {
+        running_before_record.push_back(status);
+      }
       if (!is_voter(status->controller())) continue;
       const bool is_current =
           is_verified(status) || status->log_commit_index() >= record.voter_record_index();
       (is_current ? holders : outdated).push_back(status);
     }
+    is_any_absent = std::ranges::any_of(evidence.controller_sites, [&](const auto& entry) {
+      return !evidence.present.contains(entry.first);
+    });
     // A member that was removed or is damaged cannot run, however late its log, so it counts as absent if the
     // others suffice.
     Statuses runnable = holders;
@@ -103,6 +110,9 @@ struct Census {
   // which they could win without the latest log. They show that they took part in no later quorum, and may
   // vote.
   Statuses outdated;
+  // The members that run, voters or not, and may know an earlier configuration. An absent one may be another.
+  Statuses running_before_record;
+  bool is_any_absent = false;
   // The members that belong to a quorum now.
   Statuses live;
   // Members that a quorum has started. They may vote, and their logs are unknown.
@@ -184,10 +194,13 @@ bool is_stale(const Status* status, const Census& census) {
   });
 }
 
-// Whether an outdated member would get no vote from `members`. It then cannot win, whichever voters it knows,
-// unless it knows only itself, as at the start of a generation after a forced recovery.
-bool is_unelectable(const Status* status, const Statuses& members, const Census& census) {
-  return census.generation == 1 && census.joining.empty() &&
+// Whether an outdated member can be in no quorum of an earlier configuration: no other member that knows one
+// may run, and it would get no vote from `members`. That does not suffice if it knows only itself, as at the
+// start of a generation after a forced recovery.
+bool is_outside_earlier_quorums(const Status* status, const Statuses& members, const Census& census) {
+  return census.generation == 1 && census.joining.empty() && !census.is_any_absent &&
+         std::ranges::count(census.running_before_record, status) ==
+             std::ssize(census.running_before_record) &&
          std::ranges::all_of(members, [&](const Status* member) {
            return member == status || (ends_no_later(status, member) && !ends_no_later(member, status));
          });
@@ -199,7 +212,7 @@ bool can_elect_stale_leader(const Statuses& members, const Census& census) {
   Statuses stale;
   for (const Status* status : members) {
     const bool is_outdated = std::ranges::count(census.outdated, status) > 0;
-    if (is_outdated && !is_unelectable(status, members, census)) return true;
+    if (is_outdated && !is_outside_earlier_quorums(status, members, census)) return true;
     if (is_outdated || is_stale(status, census)) stale.push_back(status);
   }
   // Such a leader needs the vote of a member that has lost the entry.
