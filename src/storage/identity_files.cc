@@ -29,7 +29,7 @@ Result<> create_empty_file(Disk& disk, const std::string& name) {
 }  // namespace
 
 Result<DiskIdentity> read_disk_identity(Disk& disk) {
-  const std::regex label_pattern(R"(cluster-(.*)\.disk-(\d{1,9}))");
+  static const std::regex label_pattern(R"(cluster-(.*)\.disk-(\d{1,9}))");
   const auto names = disk.list_directory(disk.get_directory());
   TWINSTORE_TRY_IO(names);
   DiskIdentity identity;
