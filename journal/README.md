@@ -36,6 +36,7 @@ Each page has a subsystem's reusable rules, with the failure or wrong guess behi
 
 - [Audit of the promises](measurements/audit.md)
 - [The baseline](measurements/baseline.md)
+- [The gates for dense storage](measurements/density-gates.md)
 - [Tests that changed since 160e5a6](measurements/changed-tests-since-160e5a6.md)
 - [Tests that changed since 8590064, and their repairs](measurements/changed-tests-since-8590064.md)
 - [Tests that changed since 4459974, and their repairs](measurements/changed-tests-since-4459974.md)

@@ -25,12 +25,11 @@ Model-written. A model that tested the core found it: `storage/log_only_member_f
 **Cost.** Such a segment is read and written once more, and again as its volumes catch up, at doubling intervals. Its file and manifest row remain.
 
 **Remains.**
-- A volume whose log fits nowhere refuses writes until a disk returns or is added. Its keyspace's outcomes still add to that log, so the disk can reach 95% later.
+- A volume whose log fits nowhere refuses writes until a disk returns or is added.
 - Writes of 5% of a disk per second (8 MB/s on disks of 160 MiB) outran these thresholds and filled the disks.
 - If a part of that log is lost too, and no snapshot fits beside the stale copy, the volume needs more capacity.
 - A second full copy in the same site is preferred to a log in the other one, because it survives the loss of the first. Its writes are acknowledged as `TWO_DISK_GROUPS`.
 
-**Expected failure.** `RebuildSpaceTest.LogWithoutRoomIsExpectedToFillItsDiskWithOutcomes`. It shows the first of these.
-
-**Considered, not built.** `SpaceGuard` could refuse a commit whose outcome goes to a volume with a full log. That fails 1/N of the keyspace's commits from 92%, although a disk of 8 TB then has room for another 240 GB of outcomes.
-It should start at about 94%, which needs another `VolumeSize` in the map.
+**Outcomes.** A volume that refused puts still logged the outcomes of its keyspace's other commits, and took its disk to 95%. Above 94%, nodes now refuse each commit that puts or adds and would store its outcome there.
+That fails 1/N of the keyspace's commits without an outcome key. One threshold for both was rejected: at 92%, a disk of 8 TB has room for another 160 GB of outcomes.
+`LogWithoutRoomRefusesOutcomesBeforeTheyFillItsDisk` replaces the expected failure, which had the same load and reached 95%. Deletions are still logged, down to the disk's [reserved space](../decisions/volume-files.md#reserving-space).

@@ -10,7 +10,7 @@ Model-written. Found by a model that tested the space and overload fixes. Shorte
 
 **Rejected.** Ignoring syncing members in `SpaceGuard` would run the disk out of space, and fail its in-sync copies. Stopping every former full copy on a full disk would delete copies that need only a few entries and have no room for a rebuild.
 
-**Tests.** `NearlyFullDiskReportsARedundantWaitingCopyWithoutDelay`. `syncing_disk_stops_all_writes.py` is a regression test, and passed six of seven runs with the fix. The seventh, on an overloaded machine, raised `COPIES_LACK_ROOM` and refused no put; its cause was not found.
+**Tests.** `NearlyFullDiskReportsARedundantWaitingCopyWithoutDelay`. `syncing_disk_stops_all_writes.py` is a regression test, and passed six of seven runs with the fix. The seventh, on an overloaded machine, raised `COPIES_LACK_ROOM` and refused no put; [its causes](../decisions/postponed-copies.md#a-copy-that-fitted-was-given-up) are fixed.
 
 **Cost.** Over 94%, a stale copy is given up although space might have returned within 15 s.
 

@@ -48,6 +48,29 @@ It and the last row kept the copy that the node's report listed first. The final
 
 The lab script (disks of 200 MiB, 77% full, 24 Mb/s) ran once with each of the first two planners, for 120 s. Before: a peak of 93%, one refusal, deleted copies, and still degraded at the end. After: a peak of 90%, no refusal or deletion, and healthy after 114 s.
 
+## A copy that fitted was given up
+
+`syncing_disk_stops_all_writes.py` raised `COPIES_LACK_ROOM` in one of eight runs on a busy machine. Six to eight labs at once on four CPUs, sampled every second, reproduced it twice. Each time a copy inside the site took its disk from 85% to 88%, and stopped for 15 s:
+its volume had 6.2%, of which it needed 2.9%. The copy was then deleted with its stale records, and fetched whole. Its source had just finished its own snapshot.
+
+| Wrong rule | Fix | Test |
+|---|---|---|
+| A snapshot waits 15 s for replaced copies to return their space. But the reclaimer pauses for 50 times its last search, up to 60 s, and only written values ended that pause. In another run, a replaced copy kept 3% for over 10 s. | The values of a dropped generation or volume end the pause too. | `ValuesOfDroppedCopiesCountAsChanged` |
+| A snapshot stopped if the source's estimate of its rest did not fit. That estimate includes the values that the stale copy already has. From a source that has not searched its new generation yet, it stays at the whole volume. Only the refused fetch would have corrected it. | After 2 s in which no snapshot of the disk fits by its estimate, one goes on while two chunks fit below 93%. It is given up only 15 s after those no longer fit. | `SnapshotSpaceTest` |
+
+The second rule stopped both copies, and the first delays the search that corrects the estimate. The fixes were run only together. The simulator has neither inherited values nor a reclaimer, which is why `Q2_*` passed.
+A copy that really does not fit now takes the disk up to 93% before it is given up. Beside a last full copy the estimate still decides, because the other copies' logs need that space.
+
+Not built: lowering the estimate by the bytes of each chunk. Chunks and tables are compressed differently, so it could fall below the need.
+
+| Runs on four CPUs, at a load average of 90 to 270 | Runs | With `COPIES_LACK_ROOM` | Peak |
+|---|---|---|---|
+| Before, sampled to the end | 23 | 2, both after the 60 s that the script checks | 90.2% |
+| After, sampled to the end | 15, of which 9 ran beside 9 of the former | 0 | 92.3% |
+| After, the script itself | 8 | 0 | |
+
+So few runs cannot prove a lower rate; the deterministic tests cover the rules. One former run exceeded the experiment's limit of 400 s without the finding.
+
 ## Cost
 
 - The repair above took 28% longer in a run that the old planner survived by deleting a copy. We suspect that the link idles while a disk's one slot holds a copy inside the site.

@@ -96,6 +96,12 @@ A reservation ends 0.3 s after its commit. If a volume logs the commit later tha
 
 Format 2 needed room for a second copy of all large values, because volumes share its blob files. Each blob file is in key order, so the migration now punches a hole behind itself.
 
+## Shared value files
+
+- A verification pass resumed after a file's number, which both links of a shared file have, so it could skip the second link's values. One step now verifies all links.
+- A catch-up counts inherited values in both generations. That was left: the planner takes a volume's size from in-sync members, and uses the excess as the snapshot's progress.
+- A reader suspected batches that drop a generation and carry large cells. `LinkedValuesModelTest` now builds them, and 48 seeds found no fault.
+
 ## What the tests found
 
 - A compaction of RocksDB 7.8 ignores a snapshot at sequence number 0, which is what the first ingestion leaves. A scan then lost records. The first ingestion now runs under a snapshot, and so takes number 1.
