@@ -125,5 +125,37 @@ class Format4DataTest(Format3DataTest):
         self.assertEqual(self.cluster.settle_request(request, secret).get("code"), "permission_denied")
 
 
+class Format5DataTest(Format3DataTest):
+    archive = Path(__file__).with_name("format-5.tar.xz")
+    has_unchecked_base = False
+
+    def test_outcomes_are_found_through_every_mutation(self) -> None:
+        """Since format 5, the order of a resend's mutations does not matter."""
+        self.start_cluster()
+        self.cluster.wait_until_healthy()
+        self.check_versions_and_learn_outcomes()
+        for transaction in filter(is_committed, self.transactions[:50]):
+            request, version = transaction["request"], transaction["response"]["version"]
+            lookup = {"transactionId": request["transactionId"], "key": request["mutations"][-1]["key"]}
+            self.assertEqual(self.cluster.wait_for_reply("RecordService/GetTransaction", lookup)["version"], version)
+            resend = request | {"mutations": request["mutations"][::-1]}
+            self.assertEqual(self.cluster.commit_request(resend)["version"], version)
+        self.check_records()
+
+    def test_named_outcomes_and_settings_are_kept(self) -> None:
+        self.start_cluster()
+        settings = {row["name"]: row["value"] for row in self.cluster.wait_until_healthy()["settings"]}
+        self.assertEqual(settings["storage.outcome_retention_h"], "200")
+        outcomes = []
+        for call in self.history["namedCalls"]:
+            # A new commit would succeed, so only a stored outcome explains the replies.
+            name = {field: call["request"][field] for field in ("transactionId", "outcomeKey")}
+            response = self.cluster.commit_request(name | {"mutations": [{"key": "south/named/absent", "delete": {}}]})
+            for field in ("version", "nextAttempt"):
+                self.assertEqual(response.get(field), call["response"].get(field), name)
+            outcomes.append(response["outcome"])
+        self.assertEqual(outcomes, ["OUTCOME_COMMITTED", "OUTCOME_CONDITION_FAILED", "OUTCOME_ABORTED"])
+
+
 if __name__ == "__main__":
     unittest.main()
