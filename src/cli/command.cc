@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <system_error>
 #include <vector>
 
@@ -26,12 +28,14 @@ void reserve_standard_descriptors() {
   }
 }
 
+// Omits `status`, whose exit code 1 means "degraded".
 bool is_read_command(const CLI::App& command) {
-  const std::string& name = command.get_name();
-  return name == "get" || name == "scan" || name == "export" || name == "changes";
+  constexpr std::array kNames{"aggregate", "audit", "changes", "events", "export", "get",
+                              "history",   "list",  "load",    "scan",   "show",   "verify"};
+  return std::ranges::find(kNames, command.get_name()) != kNames.end();
 }
 
-// Exit code 1 says that nothing was applied, so only the commands that read records use it.
+// Exit code 1 says that nothing was applied, so only the commands that change nothing use it.
 int report_output_error(const CLI::App& command, int error_number) {
   const bool is_read_only = is_read_command(command);
   fmt::print(stderr, "twinstore: cannot write standard output: {}{}\n{}",

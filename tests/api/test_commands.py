@@ -187,6 +187,7 @@ class CommandTest(MaintenanceTestCase):
                 ("get north/output --raw >/dev/full", 1),
                 ("get north/output >&-", 1),
                 ("scan north/output >/dev/full", 1),
+                ("volume list >/dev/full", 1),
                 ("put north/output text >/dev/full", 3),
             ):
                 output = self.run_program("sh", "-c", f"twinstore {line}", exit_code=exit_code)
