@@ -47,7 +47,44 @@ would need `controller recover` where a confirmation suffices now. An operator c
 | The supervisors on a model of etcd | 9 of 136 seeds with crashes alone needed `confirm-restart` although all controllers were back, because a voter that had missed a change counted as absent. | It counts against a rollback, and still does not run. |
 | The same, 2,000 seeds | Four were stuck in the middle of a change, three of them without saying why. None forked. | A quorum of either configuration may start. Seed 724 still needs a confirmation, and asks for it. |
 
-The remaining case is U11: the policy takes every longer log for a committed one. An entry that too few present members hold to have been committed could be ignored. That was not built.
+## Blackouts during a change
+
+`MembershipTest.ChangesCompleteWithoutAnOperatorAfterABlackoutAtEachAnnouncement` failed in one of eight CI runs with "a majority lacks log entries". The log was lost, and 60 runs on three busy
+CPUs passed, so the cause is inferred. Two schedules that the test allows give that message, on the model and on real members. In both, the fourth voter is leaving, so etcd has three voters or four, and the leader alone logs one more entry.
+
+| Schedule | Why nothing ran | Fix |
+|---|---|---|
+| The leaving voter leads. The test kills it after the three that stay. | The other three counted as lagging, and two are a quorum of three. | An entry counts only if those that may hold it, plus one rolled-back member, are a quorum, or if a log shows it committed. |
+| The leaving voter missed its announcement. | It might not run, so etcd needed both lagging members. | It runs if its log is earlier than that of every other running member. Nobody then votes for it, and etcd lets any member vote, even a learner (pull request 10998). Not after a forced recovery, where its log may know a single voter. |
+
+One loop now takes candidates in order and skips each that could complete a stale quorum. It replaces the separate selection for two configurations.
+The first members to start still include the latest log. After a stall of 10 s, others may now win without an entry that only two rolled-back members could have helped to commit, which the rules never promised to survive.
+
+| On the model of etcd, seeds from 10,100,000; only even seeds must complete | Before | Now |
+|---|---|---|
+| `RandomBlackoutTest`: seeds that were stuck | 20 of 100 | 9 of 2,443, each with an interrupted replacement |
+| `RandomFaultTest`: seeds that were stuck | 7 of 1,143 | 2 of 2,252; both were stuck before |
+| Forks | 0 | 0 |
+
+With the two fixes alone, 7 of 362 blackout seeds were stuck. Five of those had running members, and needed [their logs](../bugs/bug-U11-rolled-back-leader-forks-map.md) and the rule that a stale quorum must include a member that may have lost an entry.
+The three real tests passed 64 times each, 10 or 16 at once on three CPUs.
+
+What remains of U11, besides the [link cut](../bugs/bug-U11-no-quorum-in-link-cut.md):
+
+- A member that is being replaced is empty, which looks like lost data. With three or four voters, the rest cannot exclude a rollback.
+- The leaving voter cannot run, and only the leader has the last entry. Reading changes of the membership from the logs would show which quorum each member uses. Not built.
+- Running members whose leader also runs report no logs, and can seem to lag (seeds 10100642 and 10100790).
+
+`StalledMemberWithTheLatestLogNeverYields` required that four members wait for an entry that only the fifth holds. Its replacement lets them resume, and requires the wait if that entry is committed, or one of them is absent or empty.
+
+## The drill on three CPUs
+
+`controller-loss` lost no transaction and gave no wrong answer in 23 runs of its scenarios. Every failure was in the phase in which North returns, which leaves three CPUs no idle time even at 100 tx/s. Builds shared those CPUs.
+
+| Load | Passed | Failed |
+|---|---|---|
+| 340 tx/s, 20 MB | 2 of 7 | 93.5 to 97.3% of the transactions succeeded, and one gap was 5.5 s. |
+| 100 tx/s, 5 MB | 14 of 16 | `witness-then-site`, 2 of 10 runs: 92.9 and 98.8%. The previous commit, built with LTO, passed 3 of 3. |
 
 ## Idle processor time
 
@@ -80,4 +117,4 @@ Not tried: an etcd heartbeat of 100 ms, which makes elections coarser, and fewer
 
 ## etcd 3.5
 
-Not supported: Debian 12 has 3.4.23 and conda-forge at most 3.4.16, so it could not be tested.
+[Tested by hand](feature-levels.md#etcd-35) with Debian 13's package. `make test` cannot install it: Debian 12 has 3.4.23, and conda-forge at most 3.4.16.
