@@ -79,7 +79,7 @@ What remains of U11, besides the [link cut](../bugs/bug-U11-no-quorum-in-link-cu
 
 ## The drill on three CPUs
 
-`controller-loss` lost no transaction and gave no wrong answer in 23 runs of its scenarios. Every failure was in the phase in which North returns, which leaves three CPUs no idle time even at 100 tx/s. Builds shared those CPUs.
+`controller-loss` lost no transaction and gave no wrong answer in 20 runs of its scenarios; of three more, only the rates and gaps were kept. Every failure was in the phase in which North returns, which leaves three CPUs no idle time even at 100 tx/s. Builds shared those CPUs.
 
 | Load | Passed | Failed |
 |---|---|---|
