@@ -17,3 +17,13 @@ Model-written.
 - **Cause:** it could still vote. Two members were removed while cut off, and kept running. A third was rolled back to before their removal, and the three elected a leader among the earlier five.
 - **Fix:** such a voter resumes only if every controller is present, and no other running member is behind the record. In 306 seeds of blackouts, four needed a confirmation both before and after.
 - **Tests:** `OneWitnessTest.RolledBackVoterDoesNotResumeBeside*`. Both schedules forked the map without the fix.
+
+## An absent member completed a stale quorum
+
+- **Found** by the same review, in 1 of 1,200 random schedules with a rollback and cuts between single pairs of controllers. 5786da36 has it too.
+- **Cause:** the policy counted only present members as stale voters. A rolled-back member resumed beside one lagging member, while a second was unreachable. When the cuts changed, the three elected a leader.
+- **Fix:** a stale member counts absent voters as stale too, except as many as must hold the entry for it to be committed. 10,067 such schedules then had no fork. Of 800 seeds of the random tests, the same number needed a confirmation as before.
+- **Rejected:** counting every absent voter. One latest log, three lagging ones and an absent member would then need a confirmation.
+- **Test:** `OneWitnessTest.RolledBackMemberDoesNotResumeBesideALaggingMemberAndAnAbsentOne`.
+- **Cost:** with one controller absent and the two latest logs cut off from each other, the second lagging member waits for the network or a confirmation.
+- **Not covered,** on paper: three members whose controllers never restarted still resume without this check, while an absent, rolled-back member may have resumed just before the cuts changed.

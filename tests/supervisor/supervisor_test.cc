@@ -303,6 +303,27 @@ TEST_F(OneWitnessTest, RolledBackVoterDoesNotResumeBesideARunningVoterThatMissed
   expect_map_survives(kFive);
 }
 
+// The witness cannot know that the absent member lags too, and would complete a quorum without the entry.
+TEST_F(OneWitnessTest, RolledBackMemberDoesNotResumeBesideALaggingMemberAndAnAbsentOne) {
+  ASSERT_TRUE(move_leadership(kNorth1) && commit_revision(kNorth1));
+  run_for(1s);
+  save_image(kWitness1);
+  cut_network(kNorth, kSouth);
+  ASSERT_TRUE(commit_revision(kNorth1));
+  run_for(1s);
+  kill_controllers({kWitness1});
+  restore_image(kWitness1);
+  cut_network({kNorth1}, {kNorth2});
+  cut_network({kSouth2}, kFive);
+  start_controllers({kWitness1});
+  EXPECT_FALSE(wait_until([&] { return get_supervisor(kWitness1).get_member_pid() != 0; }, 60s));
+  heal_network();
+  cut_network(kNorth, {kSouth1, kSouth2, kWitness1});
+  run_for(10s);
+  heal_network();
+  expect_map_survives(kFive);
+}
+
 // Two of the three remaining voters lack the witness's last entry, which no quorum can have committed.
 TEST_F(OneWitnessTest, BlackoutEndsIfOnlyTheLeavingVoterHasTheLastEntry) {
   ASSERT_TRUE(move_leadership(kWitness1));

@@ -62,9 +62,9 @@ struct Census {
           is_verified(status) || status->log_commit_index() >= record.voter_record_index();
       (is_current ? holders : outdated).push_back(status);
     }
-    is_any_absent = std::ranges::any_of(evidence.controller_sites, [&](const auto& entry) {
-      return !evidence.present.contains(entry.first);
-    });
+    for (const auto& [id, site] : evidence.controller_sites) {
+      if (!evidence.present.contains(id)) absent.insert(id);
+    }
     // A member that was removed or is damaged cannot run, however late its log, so it counts as absent if the
     // others suffice.
     Statuses runnable = holders;
@@ -112,7 +112,7 @@ struct Census {
   Statuses outdated;
   // The members that run, voters or not, and may know an earlier configuration. An absent one may be another.
   Statuses running_before_record;
-  bool is_any_absent = false;
+  std::set<PeerId> absent;
   // The members that belong to a quorum now.
   Statuses live;
   // Members that a quorum has started. They may vote, and their logs are unknown.
@@ -198,7 +198,7 @@ bool is_stale(const Status* status, const Census& census) {
 // may run, and it would get no vote from `members`. That does not suffice if it knows only itself, as at the
 // start of a generation after a forced recovery.
 bool is_outside_earlier_quorums(const Status* status, const Statuses& members, const Census& census) {
-  return census.generation == 1 && census.joining.empty() && !census.is_any_absent &&
+  return census.generation == 1 && census.joining.empty() && census.absent.empty() &&
          std::ranges::count(census.running_before_record, status) ==
              std::ssize(census.running_before_record) &&
          std::ranges::all_of(members, [&](const Status* member) {
@@ -225,6 +225,33 @@ bool can_elect_stale_leader(const Statuses& members, const Census& census) {
     return stale_count > 0 && stale_count + count_members(census.joining, configuration) >=
                                   get_quorum_size(configuration.size());
   });
+}
+
+// Whether the stale ones among `members`, which include `status`, are a quorum with absent voters that may
+// run and lack the same entry. All but one of the quorum that committed it still hold it.
+bool can_complete_stale_quorum(const Status* status, const Statuses& members, const Census& census) {
+  // Fewer members resume only if none of them has lost an entry.
+  if (!census.can_detect_rollback(census.holders) || !is_stale(status, census)) return false;
+  Statuses stale = members;
+  std::erase_if(stale, [&](const Status* member) { return !is_stale(member, census); });
+  Statuses ahead = census.holders;
+  std::erase_if(ahead, [&](const Status* member) {
+    return std::ranges::any_of(
+        stale, [&](const Status* other) { return member == other || ends_no_later(member, other); });
+  });
+  return std::ranges::any_of(census.configurations, [&](const VoterSet& voters) {
+    const size_t quorum = get_quorum_size(voters.size());
+    const size_t absent_count =
+        std::ranges::count_if(voters, [&](PeerId voter) { return census.absent.contains(voter); });
+    const size_t absent_holder_count = quorum - 1 - std::min(quorum - 1, count_members(ahead, voters));
+    return count_members(stale, voters) + absent_count >= quorum + absent_holder_count &&
+           absent_count > absent_holder_count;
+  });
+}
+
+// Whether `status`, one of `members`, must not run beside the others.
+bool is_unsafe(const Status* status, const Statuses& members, const Census& census) {
+  return can_elect_stale_leader(members, census) || can_complete_stale_quorum(status, members, census);
 }
 
 // The voters that can run, in the order in which they resume: those that never stopped, then the latest logs.
@@ -267,7 +294,7 @@ Selection select_members(const Census& census, bool is_rollback_excluded) {
     members.push_back(status);
     const bool is_exempt =
         is_verified(status) || (is_rollback_excluded && std::ranges::count(census.holders, status) > 0);
-    if (!is_exempt && can_elect_stale_leader(members, census)) members.pop_back();
+    if (!is_exempt && is_unsafe(status, members, census)) members.pop_back();
     selection.is_sufficient = members.size() > running_count && census.is_quorum(members);
   }
   return selection;
@@ -359,7 +386,7 @@ StartDecision decide_start(const StartEvidence& evidence) {
       members.push_back(status);
     }
   }
-  if (!is_selected || (can_elect_stale_leader(members, census) && !is_confirmed(evidence))) {
+  if (!is_selected || (is_unsafe(&self, members, census) && !is_confirmed(evidence))) {
     return {StartAction::kWait,
             "a majority lacks log entries that another member holds; restore the network between the "
             "running members, or run `twinstore controller confirm-restart`"};
