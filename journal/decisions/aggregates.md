@@ -32,9 +32,25 @@ PostgreSQL took about 60 ms in the first series and 40 in the second, so part of
 A cell costs about 0.3 us, mostly in RocksDB's iterators. A disk runs two background reads at once, and only the asking site's copies are read, so this smallest cluster uses four threads.
 With a snapshot of two prefixes it took 155 to 201 ms against 48 to 58, which **misses** the target of three times. [performance.md](../../docs/performance.md#reports) has the lab's default cluster.
 
+## Yielding to counters
+
+Admission control alone left the counters' p99 at eight times its idle value, because one node's scans compete with another's event loop. Aggregates and digests now run on the repairs' threads, and [pause as those do](repair-latency.md#inside-a-site).
+
+```sh
+taskset -c 0-7 bench/report_interference.py --data-directory /dev/shm --lab-arguments '' --rows 1000000 --duration-s 8
+```
+
+Four clients count without a pause beside 1,000 tx/s. Four runs each, two of each variant at once on separate CPUs of an idle machine, without LTO. No transaction failed.
+
+| | Counters alone: p99, ms | Beside: p50; p99, ms | Aggregates finished | One aggregate alone, ms |
+|---|---|---|---|---|
+| Before | 6.5 to 6.9 | 8.5 to 9.8; 45 to 69 | 77 to 91 | 70 |
+| After | 6.1 to 7.6 | 5.6 to 6.4; **21 to 26** | 67 to 90 | **90 to 100** |
+
+The price is a slower aggregate on an idle cluster, whose scans also pause for each other.
+
 ## Open
 
 - With 4 million records, the benchmark took 387 to 834 ms in two series. The same records on a lab without PostgreSQL beside it took 150 to 190 ms in one series, also on ten reserved cores. The cause is not known.
   Other work loaded the machine's remaining cores throughout, and Twinstore needs all ten where PostgreSQL needs three.
 - The profile is flat. A bypass of `MergingCursor` for a single source would save about a tenth (estimated).
-- Reports yield by admission control and thread priority alone, and tripled the counters' p99 in a noisy series. Niceness ranks threads only within one process, so on shared cores one node's reads compete with another's event loop. Pausing the reads was not tried.

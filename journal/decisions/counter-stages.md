@@ -67,10 +67,19 @@ Real processes with modelled disks, at 2,000 tx/s, 20,000 lookups a second and 1
 
 The return misses the gate with 20,000 connections. The generators then make 10,000 handshakes on the same cores, so the product's share is not known.
 
+On an idle machine with 32 cores, `drill small-sites --scenario old-disks --connections 9500 --workload-threads 12 --phase-duration 10` failed no request. The limit on open files allowed no more connections. One run each, without LTO:
+
+| [Changes for shared CPUs](shared-cpu-overload.md) | p99 of transactions; lookups, ms: the failover's 5 s | North returns | Whole run |
+|---|---|---|---|
+| Without | 491; 327 | 35; 10 | 135; 23 |
+| With | 611; 372 | 34; 10 | **260**; 57 |
+
+So the return is not slow when the generator has CPUs of its own. The second run misses the bound of 250 ms by its failover, whose slowest transaction took 792 ms instead of 669; whether the changes caused that is not known. Phases of half the default length double the failover's weight.
+
 ## Missed
 
 `drill surge --scenario cpu` gave 64 and 72% of the capacity at 2x, and 68 and 52% at 5x, on a busy machine. That is no better than before, although there were only 1.0 to 1.5 busy replies for each success.
-Its four nodes share one core, and each makes up to 100 handshakes a second for the pools that grew at the surge's start. At about 0.7 ms each, that would explain the loss; it was not profiled.
+Its four nodes share one core, and each makes up to 100 handshakes a second for the pools that grew at the surge's start. We took that for the cause, but [the profile](shared-cpu-overload.md) shows it only in the first seconds.
 
 ## Lookups with a reader's token
 
@@ -95,7 +104,7 @@ Goodput as a share of capacity, which is the rate of a closed loop without admis
 | A hot key | 99% | 100% | 100% | The same |
 | CPUs of all nodes | 111% | 112% | 115% | The same; a refusal costs 1% of a transaction |
 | CPU of one node | 98% | 100% | 100% | The same; 2%. The first second at 5x has 86%. |
-| CPUs, real processes | 64%; 72% | 68%; 52% | | `drill surge --scenario cpu`: 4 nodes on one core of a busy shared machine, two runs, without the first fifth. In the second at 5x, 1.4% timed out, and 9% had errors because the generator was behind. |
+| CPUs, real processes | 64%; 72% | 68%; 52% | | `drill surge --scenario cpu`: 4 nodes on one core of a busy shared machine, two runs, without the first fifth. In the second at 5x, 1.4% timed out, and 9% had errors because the generator was behind. [Later runs](shared-cpu-overload.md#result) are better, and still miss the gate. |
 
 Goodput can exceed that capacity, because a longer queue makes larger batches.
 
@@ -126,7 +135,7 @@ The target is the unloaded latency plus a delay, which falls as the evidence of 
 | Locks, failovers and slow nodes | A shared backlog keeps requests in order. So a request leaves its window, and its latency does not count, once three that started 100 ms later have succeeded. A request for a volume whose owner cannot serve needs no window. |
 | One busy resource | When such a request has waited 500 ms, its owners' nodes, its mutated keys and the transfer of [large values](../../docs/architecture.md#large-values) each get a limit of their own, unless later requests have passed there too. Only requests that need the resource wait for it, the newest first. |
 | An overloaded node | While a node's event loop is busy and over 80 ms behind, the other nodes start only four commits a second that it would have to replicate. |
-| Refusal | Requests are refused from their headers. If the event loop is over 5 ms behind or reads take over 50 ms, reads are refused once half a window of commits waits, including those that admitted reads predict, and commits only at eight windows. Otherwise reads are served, and commits refused at two windows. Reads are also refused once half of their own window waits. |
+| Refusal | Requests are refused from their headers. If the event loop batches or is over 5 ms behind, or reads take over 50 ms, reads are refused once half a window of commits waits, including those that admitted reads predict, and commits only at eight windows. Otherwise reads are served, and commits refused at two windows. Reads are also refused once half of their own window waits. |
 | Retry delay | 100 to 200 ms. It grows up to fivefold while over a third of the requests are refused. |
 | Fairness | Against an office's request, no other office counts with more requests than it has itself, so a storm uses up only its own share. The office is the token's, or else the `Twinstore-Office` header, or else the token's name. |
 | Stalls | A window in which nothing starts for 100 ms starts its newest request. |

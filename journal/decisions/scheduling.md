@@ -207,7 +207,7 @@ A TLS handshake costs more than the request that follows, and before it a node k
 
 | Source | Handshakes |
 |---|---|
-| Keeps its connections open, or opens less than half of an equal share | First, in order of arrival. At most 100 a second while the node refuses counters, or while they wait in a surge. |
+| Keeps its connections open, or opens less than half of an equal share | First, in order of arrival. At most 100 a second while the node is saturated or refuses counters, or while they wait in a surge; down to 20 if other threads take its CPU. |
 | Keeps reconnecting | By a rank that all nodes compute alike from the address and the clock, so that some sources complete whole transactions. Every source has every rank once in 2 minutes. At most 20 a second while counters queue. |
 
 A connection waits for its handshake as long as its client does, and one that its client has closed costs no cryptography. When half of

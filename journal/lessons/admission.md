@@ -14,7 +14,7 @@ Model-written, from the linked entries. Most figures are from single runs. Those
    [Source](../decisions/counter-stages.md#what-failed)
 6. **Probe the unloaded latency on all nodes together.** Nodes that probed at different times measured each other's backlog, and the target rose from 100 to 314 ms in 5 s. [Source](../decisions/counter-window.md#the-unloaded-latency)
 7. **Refusals cost CPU, so the excess must stay in the clients.** In a storm at five times one CPU's capacity, goodput was 13 to 24% without the client's throttle, and 101% with it.
-   Real processes that share a core still reach only 52 to 72%. [Source](../decisions/counter-stages.md#each-parts-gain)
+   Real processes that share a core still [miss the gate](../decisions/shared-cpu-overload.md), since a small window makes small batches. [Source](../decisions/counter-stages.md#each-parts-gain)
 8. **Niceness holds only inside a scheduling group.** Sixteen busy loops at niceness 16, each in its own session, raised the median from about 2.5 ms to 2,562. With a sleep every 0.2 ms it was 8.
    [Source](../decisions/repair-latency.md#the-cause)
 9. **A lower priority defers work, and does not remove it.** `SCHED_IDLE` for flushes and compactions improved p99, but after 30 s the cell writes were seconds behind. [Source](../decisions/admission-control.md#a-queue-for-batch-work-and-reports)
