@@ -167,7 +167,7 @@ When you restart controllers in turn, wait until each is a `follower` again.
 - A quorum holds data, and you confirm the restart.
 
 Only enough members for a quorum resume, those with the latest logs first, in a Raft term that no reachable member has seen. That quorum then starts the
-others. If they form no quorum in 10 s, more resume, or one that is behind yields to the next. A member also waits if its vote could elect a leader that lacks entries of a running member.
+others. If they form no quorum in 10 s, more resume, or one that is behind yields to the next. A member also waits if its vote could elect a leader that lacks entries of a running member, and an absent controller counts as a possible voter for that leader.
 
 While a controller gets or gives up its vote, the rules must hold both with and without it. They tolerate one rolled-back member.
 If more are rolled back, nodes refuse the older map, and status reports [`MAP_CONFLICT`](../../docs/runbooks.md).
