@@ -12,9 +12,11 @@
 namespace twinstore {
 namespace {
 
-constexpr int kMaxBatchOutcomeCount = 2000;
-constexpr size_t kMaxBatchBytes = size_t{512} << 10;
-constexpr size_t kMaxPendingBatchCount = 8;
+// A batch is one commit that may touch a volume for each outcome. These limits keep its cost below admission
+// control's kLargeCost, from which slow commits run one at a time in the whole cluster.
+constexpr int kMaxBatchOutcomeCount = 200;
+constexpr size_t kMaxBatchBytes = size_t{64} << 10;
+constexpr size_t kMaxPendingBatchCount = 64;
 constexpr Duration kMapPollInterval = 50ms;
 
 // Whether a node that is up, or that owns a volume of a keyspace in `range`, may lack map `revision`.
