@@ -55,6 +55,8 @@ class Server:
         with (self.data / "postgresql.conf").open("a") as config:
             config.write(f"{POSTGRESQL_SETTINGS}ssl_cert_file = '../certificate.pem'\nssl_key_file = '../key.pem'\n")
             config.write(f"synchronous_standby_names = 'FIRST {STANDBY_COUNT} (*)'\n")
+            # One standby's base backup would otherwise remove the WAL that a concurrent one is about to read.
+            config.write("wal_keep_size = 512MB\n")
         (self.data / "pg_hba.conf").write_text("hostssl all,replication bench samenet trust\n")
         self.start_server()
         self.wait_for_standbys("sync_state = 'sync'")
