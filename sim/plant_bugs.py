@@ -33,7 +33,7 @@ def run_build_step(*command: str) -> None:
 
 def copy_sources() -> None:
     shutil.copytree(ROOT, SCRATCH, ignore=shutil.ignore_patterns("build", "node_modules", ".*"))
-    run_build_step("cmake", "--preset", "release")
+    run_build_step("cmake", "--preset", "release", "-DTWINSTORE_LTO=OFF")
 
 
 def make_pattern(edit: dict[str, str]) -> re.Pattern[str]:
