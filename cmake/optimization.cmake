@@ -29,11 +29,15 @@ if(TWINSTORE_PROFILE_DIRECTORY)
     target_link_options(${library} INTERFACE -fprofile-generate)
   endforeach()
 elseif(TWINSTORE_LTO)
+  # Objects with different profiles cannot be linked, so a new profile must change each compiler command.
+  set(profile ${PROJECT_SOURCE_DIR}/cmake/twinstore.profdata)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${profile})
+  file(MD5 ${profile} profile_hash)
   # The objects also hold machine code, which all other programs link at the usual speed. A function that has changed
   # since the profile was recorded is compiled without it, and LLVM would warn of each.
   foreach(library ${commit_path_libraries})
     target_compile_options(${library} PRIVATE -flto=thin -ffat-lto-objects
-      -fprofile-use=${PROJECT_SOURCE_DIR}/cmake/twinstore.profdata ${profile_options} -Wno-backend-plugin)
+      -fprofile-use=${profile} -DTWINSTORE_PROFILE_HASH=${profile_hash} ${profile_options} -Wno-backend-plugin)
   endforeach()
   target_link_options(twinstore PRIVATE -flto=thin LINKER:--fat-lto-objects
     LINKER:--thinlto-cache-dir=${PROJECT_BINARY_DIR}/lto-cache,--thinlto-cache-policy=cache_size_bytes=500m)
