@@ -10,6 +10,7 @@ The logs of the two runs do not show placements, so this cause is inferred from 
 A drain or a filling disk ends that at once.
 
 The first version made a reader wait for a kept copy that lacked its position; `IsExactOrExpiresUnderRandomFaults` caught that. Such a copy now answers that it lacks the entries.
+That rule also covered a copy on a failed disk, so a token expired that worked again once the disk had returned. The [release's history check](../measurements/promise-check-0.3.0.md) found it, and only an attached disk now gives that answer.
 
 **Rejected.** Keeping the older of two surplus copies covers only the rebuilt site. Sending the log's tail with each snapshot costs link time in every rebuild, although large volumes do not need it.
 

@@ -171,7 +171,9 @@ void ChangeServer::close_timestamp_if_due(VolumeId volume, HostedVolume& owner) 
 void ChangeServer::send_reply(NodeId sender, const wire::ChangeRead& read,
                               wire::ChangeReadReply reply) const {
   reply.set_call_id(read.call_id());
-  if (reply.status() == wire::ChangeReadReply::STATUS_NOT_READY && is_surplus_copy(context_.map, read))
+  // A failed disk may return with the entries.
+  if (reply.status() == wire::ChangeReadReply::STATUS_NOT_READY && volumes_.is_attached(read.disk()) &&
+      is_surplus_copy(context_.map, read))
     reply.set_status(wire::ChangeReadReply::STATUS_TRIMMED);
   wire::PeerMessage message;
   *message.mutable_change_read_reply() = std::move(reply);

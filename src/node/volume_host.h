@@ -41,6 +41,7 @@ class VolumeHost final : public DiskSet::Listener {
 
   // These return null if there is none.
   HostedVolume* find_copy(VolumeId volume, DiskId disk);
+  [[nodiscard]] bool is_attached(DiskId disk) const { return disks_.contains(disk); }
   HostedVolume* find_owner(VolumeId volume);
   CommitCoordinator* find_coordinator(VolumeId log);
 

@@ -449,6 +449,16 @@ TEST_F(ChangeFeedExpiryTest, SurvivesTheReplacementOfEveryMember) {
   EXPECT_TRUE(wait_until([&] { return get_volume().stale().empty(); }));
 }
 
+TEST_F(ChangeFeedExpiryTest, WaitsForAFormerCopyWhoseDiskHasFailed) {
+  fail_every_member_after_write();
+  const auto page = read_page();
+  ASSERT_FALSE(page);
+  EXPECT_EQ(page.error().code, ErrorCode::kUnavailable) << page.error().message;
+  get_scenario().heal_cluster();
+  ASSERT_TRUE(wait_for_full_redundancy());
+  expect_change();
+}
+
 TEST_F(ChangeFeedExpiryTest, KeepsNoCopyOnADiskThatAnOperatorReplaces) {
   fail_every_member_after_write();
   ASSERT_EQ(get_volume().stale_size(), 1);
