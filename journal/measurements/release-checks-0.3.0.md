@@ -63,6 +63,6 @@ All 185 are detected, after these repairs.
 | `check_conditions_on_a_busy_disk` | Admission control refused the test's overload first. A burst of 1,000 small commits did not detect it either. | A new test has 20 conditions in each commit. |
 | `once1_omit_the_keyspace_names`, `never_suspend_a_site` | They did not compile, which `--check` cannot see. | New edits. |
 
-The run used the functions of `sim/plant_bugs.py` in several processes, without its first pass over the unchanged sources. For fourteen bugs, the first seeds found nothing, and a scripted test did.
+The run used the functions of `sim/plant_bugs.py` in several processes, without its first pass over the unchanged sources. For thirteen bugs, the first seeds found nothing, and a scripted test did. `trust_a_single_survivor` ran only against its test, although the message of 91166888 includes it.
 Twelve bugs now name their test. `let_a_dead_site_win_a_cut` does not yet: `DeadSiteWithLateReportsDoesNotWinALinkCut` detects it.
 `trust_a_rolled_back_disk` fails an assertion of `EvidenceAndSalvageUseARolledBackCopy`, which then had not ended after 100 s, so a full run may hang there. The test of C4 passes with that bug.
