@@ -79,4 +79,5 @@ Independent jitter and pauses do not reproduce it: the pacer's model stayed at 1
 
 The threshold is an eighth again, and `MillisecondOfDelayThatGrowsWithTheRateIsNoQueue` fails with a sixteenth. The price is the table above: about 1.3x instead of 1.19x on a slow link.
 The free share stays at 16%. A first decrease leaves 80% either way, and with 8% `KeyspacesAreMirroredInTheOrderOfTheirRepairPriorities` fails by one volume, because each source orders only its own copies.
+On the machines, an eighth with 8% reached 1,090 MB/s after 20 s, and the rebuild took 1.50 times as long as plain TCP instead of 1.56. The released pair ran only among [starved sources](../bugs/bug-F28-starved-source-stalls-a-rebuild.md), so its own gain is not shown.
 A larger delay still slows the start. A better rule would test whether a decrease removes the delay, as it does a queue; that was not built.

@@ -96,6 +96,70 @@ that generator next writes the volume, which it rarely does to the other site's 
 
 **What stands in the way of twice the limit:** five round trips in sequence where the limit has three, a single loop that spends a fifth of its time queued for a core beside the virtual network, and single slow machines in every transaction's path.
 
+## 5786da36
+
+Other machines again, with 2.2 and 4.5 ms idle round trips, and 1 to 4% withheld from the mean machine. Each site had four generators with 6 cores. The data was 87 GB of photos and 10 GB of random records, and grew to 110 GB.
+Settings were the defaults, except for the log's retention. The limits are those above. All 120 histories of the finished runs, with 3.5 million commits, passed the checker, and no step had a wrong answer.
+
+| Phase | Took | Limit | 50%; 90%; all finished, s | p50 / p99, ms: transaction; lookup | Computing; sending; disk; waiting, % | Why the last were last |
+|---|---|---|---|---|---|---|
+| Store 87 GB of photos | 156 s | 35 s | 149; 154; 156 | | 7; 34; 18; 39 + 1 | No tail. One node was bypassed and then evicted for a second. |
+| Healthy, 2,000 lookups/s | 23 ms | 10 ms | | 23 / 55; 4.9 / 17 | 7; 29; 5; 58 + 2 | Slower machines: 8 to 11% withheld |
+| Healthy, 20,000 lookups/s | 25 ms | 10 ms | | 25 / 142; 4.9 / 54 | 7; 32; 5; 54 + 2 | Slower machines: 21 and 33% withheld |
+| Failover, 2,000 lookups/s | 0.71 s | 0.42 s | 0.66; 0.68; 0.68 | 25 / 517; 6.7 / 436 | 9; 28; 6; 55 + 1 | No tail |
+| Failover, 20,000 lookups/s | 1.27 s | 0.42 s | 1.13; 1.14; 1.22 | 42 / 986; 10 / 746 | 14; 35; 6; 42 + 3 | No tail: all nodes work off a backlog |
+| Rebuild 101 GB, twice over | 124 s | 79 s | 109; 121; 122 | 35 / 128; 6.8 / 43 | 7; 38; 12; 42 + 2 | No slow machine. The window needed 60 s to reach 1,100 MB/s, and the second copies 18 s after the first. |
+| Rebuild a disk group, 53 GB | 75 s | 36 s (g) | 69; 73; 75 | 38 / 189; 6.7 / 61 | 7; 31; 8; 51 + 2 | 1,150 MB/s for 35 s, which is 18 sources at their minimum rate. Then 6 targets had finished, and the rest fell to a few. |
+| South with 17 nodes rebuilds 57 GB of last copies, 20,000 lookups/s | About 70 s | | | 306 / 1,882; 65 / failed (7%) | 12; 44; 16; 24 + 4 | No CPU: loops 91% awake, a third of that queued |
+| Back up 111 GB | 252 s | Not known | | | 5; 19; 2; 71 + 2 | 690 MB/s for 150 s, with the store's machines 61% busy. A few partitions took the last 70 s alone. |
+| Restore 111 GB and about 5 million outcomes | 1,278 s | 44 s (a) | | | Idle 46 to 75% | One process writes the outcomes, in 745 s. The first pass took 163 s, and the records 370. |
+| 2,000 tx/s, owners at both sites | 28 ms | 12.5 ms | | 28 / 52 | 6; 28; 5; 59 + 3 | No single cause |
+| 20,000 tx/s | 103 ms | 12.5 ms | | 103 / 319 | 11; 43; 8; 35 + 4 | Loops 84 to 95% awake |
+| Highest rate | All of 30,000 tx/s; 33,400 of 60,000 | 600,000 | | 157 / 509 | 13; 42; 8; 34 + 3 | The median loop is 89% awake, the last 98% |
+| 100,000 lookups/s and 2,000 tx/s | 5.9 ms | 3.6 ms | | 37 / 77; 5.9 / 21 | 8; 36; 5; 49 + 3 | A slower machine: 14% withheld |
+| 8,000 adds/s to one key | 80 ms | 12.5 ms | | 80 / 383 | 9; 40; 7; 41 + 4 | Slower machines: 37 and 46% withheld |
+| 1,000 tx/s on Zipf 0.9 keys | 290 tx/s | | | Failed (71%) | 5; 24; 4; 64 + 3 | Failed conditions. The hottest key's owner has 19 times the requests, and a loop that is 68% awake. |
+
+(g) At the 1,465 MB/s that plain TCP reached inside a site [on earlier machines](../decisions/bulk-transfer.md#measurements-before-release-030).
+
+### Every loss of a site
+
+The gap is the longest of any generator, with their median in parentheses. The scripts' kills were spread over about 0.2 s, which the gap includes. No transaction failed.
+
+| Lookups/s; their token | Connections | Fault | Gap, s |
+|---|---|---|---|
+| 2,000; writer | 3,800 | North killed; South killed; South paused | 0.75 (0.71); 0.80 (0.71); 0.64 (0.62) |
+| 2,000; reader | 3,800 | North paused; South killed | 0.68 (0.64); 0.90 (0.81) |
+| 2,000; reader | 3,800 | North killed, before a rebuild | 0.71 (0.65); 0.84 (0.79); 0.81 (0.73) |
+| 20,000; writer | 3,800 | North killed | **1.53** (1.08) |
+| 20,000; reader | 3,800 | North killed | **1.30** (1.14); **1.27** (1.07); **1.73** (1.42), with 515 failed lookups |
+| 20,000; writer, then reader | 20,000 | North killed; South paused | **1.02** (0.90); **1.20** (0.79) |
+
+The losses of 1.30 and 1.53 s had four times the registry's offices, because each generator had all 190. A disk group's six nodes cost 1.15 s at 2,000 lookups a second.
+
+### Every rebuild of an empty site
+
+| Pacing; lookups/s | GB across the link; in all | Seconds | Against plain TCP | p99: during; before; after, ms | Remarks |
+|---|---|---|---|---|---|
+| Threshold of a sixteenth; 20,000 | 97; 205 | 130 | 1.7x | 269; 142; 236 | Two machines lost 20 and 30% to the hypervisor, and started 6 and 15 s late, because their wipe was slow. |
+| The same; 2,000 | 101; 203 | 124 | 1.56x | 128; 55; 68 | |
+| An eighth, and 8% free; 2,000 | 108; 240 | 127 | 1.50x | 195; 78; 54 | 1,090 MB/s after 20 s. It followed the disk group's loss, and 24 GB were fetched a third time; we suspect rebalancing onto that group. |
+| `fixed-rate`, 400 Mb/s a node; 2,000 | 109; 217 | 117 | 1.37x | 289; 56; 88 | A slow node was evicted three times, and another once. The store's machines were started meanwhile. |
+| An eighth, as released; 2,000 | About 110 | 99% after 134; unfinished after 208 | Over 2.4x | Not recorded | Six machines lost 21 to 55%. The cluster was released before the run had ended, so its histories were not checked. |
+
+The last row is an unplanned test of slow machines ([F28](../bugs/bug-F28-starved-source-stalls-a-rebuild.md)). A restore of small records alone was not measured. One attempt failed through a script's error, which started new processes beside the old cluster.
+
+### Findings
+
+1. **No transaction fails at a site's loss under 20,000 lookups a second,** with either token, against 2.5% in the last run. But the gap grows past 1 s. The map changes after 0.4 s, and South's nodes answer from about 0.7 s.
+   Meanwhile every waiting lookup takes a connection: a generator's CPU time trebles, and each node's workers spend 0.2 s, presumably on handshakes. Five times the open connections saved about 0.3 s.
+2. **The rebuild had become slower,** 1.56x against 1.2x. [The window's lower threshold](../decisions/repair-latency.md#the-sixteenth-is-reverted) explains the slow start, but not all: even a fixed rate carried only 1,120 MB/s and left a tail of 15 s.
+   We suspect the pauses of the repair threads, since the targets were limited by their load half of that time. They were not measured by themselves.
+3. **Counter p99 is about twice as high in every rebuild.** The targets' loops wait for a core 21% of the time against 7%, and a round trip takes 0.8 ms longer. The link's queue is not the cause.
+4. **Outcomes, not records, limit a restore** ([B66](../bugs/bug-B66-restore-of-outcomes-is-serial.md)).
+5. **A site of 17 small nodes cannot both repair its last copies and carry the full load** ([F26](../bugs/bug-F26-last-copy-repair-overloads-a-small-site.md)), and a starved node refuses counters ([F27](../bugs/bug-F27-starved-node-refuses-counters.md)).
+6. **The loop and its packets remain the ceiling.** No request failed up to 30,000 tx/s, but beyond that 31,000 to 33,000 commit, against 44,400 on the last run's machines. A photo still costs 6.2 times its size in writes.
+
 ## The outcome key's own gain
 
 The benchmark and the workload now send an outcome key that the transaction mutates, as the documented calls of the helpers do. That saves the lock of one volume in seven.
