@@ -144,6 +144,31 @@ with the two absent ones, which `RolledBackWitnessDoesNotResumeWithTheFormerWinn
 The cost: during a site's outage a restarted controller stops failover and repair until it is confirmed, and so does a blackout from which only one site returns.
 This gives up the first of C10's two constraints for the second.
 
+## The invariant that decides a vote
+
+A member's log is *trusted* if a quorum has verified it since its controller started. Such a member has lost nothing, so Raft tolerates its vote.
+
+> A member whose log is not trusted starts only if, for each entry that it lacks and that may be committed, no quorum can form among the voters that may lack the entry and may run.
+
+Those voters are the running and selected members, the absent and joining ones, and every trusted one, even a stopped one. Any other member applies the same check when it starts.
+The check runs before the start because a started member keeps running for 10 s after its rule has ceased to hold. A confirmation declares that no reachable member was rolled back, so it waives the check for all of them.
+
+A model-written review of the earlier code traced the first two faults below, and restating the rule showed the third. Each test failed before the change.
+
+| Fault | Test |
+|---|---|
+| A rolled-back member did not count a stopped, lagging member with a trusted log. That member then resumed with a bare trusted quorum that did not include the first, and one rollback forked the map. | `RolledBackMemberDoesNotResumeBesideAStoppedLaggingMemberWithATrustedLog` |
+| A confirmation did not apply to a voter that had missed the latest voter record, so two of four voters ran. | `ConfirmationResumesALeavingVoterThatMissedItsAnnouncement` |
+| Only the latest entry was checked. With seven voters, an earlier entry can have more holders among the reachable members, which leaves more absent ones that may lack it. | `UntrustedMemberIsCheckedForEachEntryThatItLacks` |
+
+- *Make the trusted member wait instead.* Not built. With a site down, three trusted members of which two lag would need an operator after a crash of their etcd processes.
+- *Let a second lagging member replace one that cannot run while the witness is absent.* Not built. The witness may have been rolled back, have resumed beside North and have become unreachable since.
+  It and both South members would be a quorum without the entry. The wait is known issue U11.
+
+In the model, 1,500 blackout seeds and 2,500 fault seeds from 10,700,000 forked no map. Of the 2,000 without a rollback, 8 needed a confirmation, and 7 before the change.
+The new one is fault seed 10,701,018: two voters are adding a third, which lags and is trusted, so the lagging one of the two waits. That wait is conservative, because the third cannot resume without seeing both.
+Earlier seeds had not found the fork, so they are evidence of availability more than of safety.
+
 ## The rules and limits in detail
 
 This describes release 0.3.0. It stood in `docs/controllers.md`, which keeps only what an operator acts on.
@@ -167,7 +192,7 @@ When you restart controllers in turn, wait until each is a `follower` again.
 - A quorum holds data, and you confirm the restart.
 
 Only enough members for a quorum resume, those with the latest logs first, in a Raft term that no reachable member has seen. That quorum then starts the
-others. If they form no quorum in 10 s, more resume, or one that is behind yields to the next. A member also waits if its vote could elect a leader that lacks entries of a running member, and an absent controller counts as a possible voter for that leader.
+others. If they form no quorum in 10 s, more resume, or one that is behind yields to the next. A member also waits if its vote could elect a leader that lacks entries of a running member, as [the invariant](#the-invariant-that-decides-a-vote) states.
 
 While a controller gets or gives up its vote, the rules must hold both with and without it. They tolerate one rolled-back member.
 If more are rolled back, nodes refuse the older map, and status reports [`MAP_CONFLICT`](../../docs/runbooks.md).

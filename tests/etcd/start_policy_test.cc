@@ -265,6 +265,54 @@ TEST(StartPolicy, StalledMemberWithEntriesThatMayBeCommittedNeverYields) {
   }
 }
 
+// Member 0 cannot start. The witness may be absent because it was rolled back, has
+// resumed and has become unreachable since.
+TEST(StartPolicy, SecondLaggingMemberDoesNotReplaceAStalledOneWhileAVoterIsAbsent) {
+  StartEvidence evidence =
+      make_evidence({kRestarted, kRestarted, kRestartedBehind, kRestartedBehind, kAbsent});
+  evidence.present[0].set_resume_duration_ms(kResumeStallMillis);
+  EXPECT_EQ(decide_action(evidence, 2), StartAction::kResume);
+  EXPECT_EQ(decide_action(evidence, 3), StartAction::kWait);
+  evidence.present[3].add_confirmed_attempts(evidence.present[3].attempt_id());
+  EXPECT_EQ(decide_action(evidence, 3), StartAction::kResume);
+}
+
+// Member 3 lags, and may start without seeing the witness.
+TEST(StartPolicy, UntrustedMemberCountsEveryVoterThatMayRunWithoutSeeingIt) {
+  StartEvidence evidence =
+      make_evidence({kRunning, kRunning, kRunningBehind, kRestartedBehind, kRestartedBehind});
+  evidence.present[kWitnessId].set_log_index(15);
+  EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kResume);
+  evidence.present[3].set_is_log_trusted(true);
+  EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kWait);
+  evidence.present[2].set_log_index(10);
+  EXPECT_EQ(decide_action(evidence, 3), StartAction::kResume);
+
+  // The second holder of the entry cannot run, or has lost its data.
+  evidence.present[1].set_phase(wire::MEMBER_PHASE_STOPPED);
+  evidence.present[1].set_needs_replacement(true);
+  for (const uint64_t log_index : {20, 0}) {
+    evidence.present[1].set_log_index(log_index);
+    EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kWait);
+    EXPECT_EQ(decide_action(evidence, 3), StartAction::kResume);
+  }
+}
+
+// Two of seven voters are absent. The witness may have committed entry 20 with members 0, 1 and 2, although
+// entry 30 can be committed only if both absent voters hold it.
+TEST(StartPolicy, UntrustedMemberIsCheckedForEachEntryThatItLacks) {
+  StartEvidence evidence =
+      make_evidence({kRestarted, kRestarted, kRestarted, kRunningBehind, kRestartedBehind});
+  for (const PeerId absent : {5, 6}) {
+    evidence.controller_sites[absent] = kWitnessSite;
+    for (auto& [id, status] : evidence.present) status.mutable_state()->add_voters(absent);
+  }
+  evidence.present[0].set_log_index(30);
+  evidence.present[2].set_resume_duration_ms(kResumeStallMillis);
+  EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kWait);
+  for (const PeerId id : {0, 1, 2}) EXPECT_EQ(decide_action(evidence, id), StartAction::kResume);
+}
+
 // Member 3 is leaving, so etcd needs either two of the first three, or three of four.
 TEST(StartPolicy, OutdatedVoterResumesOnlyIfItCannotBeElected) {
   StartEvidence evidence =

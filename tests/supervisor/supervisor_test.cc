@@ -324,6 +324,34 @@ TEST_F(OneWitnessTest, RolledBackMemberDoesNotResumeBesideALaggingMemberAndAnAbs
   expect_map_survives(kFive);
 }
 
+// A member with a trusted log resumes with any trusted quorum, which need not see the rolled-back witness.
+TEST_F(OneWitnessTest, RolledBackMemberDoesNotResumeBesideAStoppedLaggingMemberWithATrustedLog) {
+  ASSERT_TRUE(move_leadership(kNorth1) && commit_revision(kNorth1));
+  cut_network(kNorth, kSouth);
+  ASSERT_TRUE(commit_revision(kNorth1));
+  save_image(kWitness1);
+  ASSERT_TRUE(commit_revision(kNorth1));
+  run_for(1s);
+  kill_controllers({kWitness1});
+  restore_image(kWitness1);
+  cut_network({kNorth1}, {kNorth2});
+  cut_network({kSouth2}, kFive);
+  const pid_t pid = get_supervisor(kSouth1).get_member_pid();
+  signal_member(kSouth1, SIGKILL);
+  start_controllers({kWitness1});
+  EXPECT_FALSE(wait_until([&] { return get_supervisor(kWitness1).get_member_pid() != 0; }, 5s));
+
+  heal_network();
+  cut_network({kNorth2, kWitness1}, kFive);
+  cut_network({kNorth1}, {kSouth2});
+  ASSERT_TRUE(wait_for_new_member(kSouth1, pid));
+  heal_network();
+  cut_network(kNorth, kFive);
+  run_for(10s);
+  heal_network();
+  expect_map_survives(kFive);
+}
+
 // Two of the three remaining voters lack the witness's last entry, which no quorum can have committed.
 TEST_F(OneWitnessTest, BlackoutEndsIfOnlyTheLeavingVoterHasTheLastEntry) {
   ASSERT_TRUE(move_leadership(kWitness1));
@@ -348,6 +376,21 @@ TEST_F(OneWitnessTest, BlackoutEndsIfTheLeavingVoterMissedItsAnnouncement) {
   for (const ControllerIndex index : {kNorth2, kSouth1})
     ASSERT_LT(get_status(index).log_index(), get_status(kNorth1).log_index());
   ASSERT_TRUE(wait_until([&] { return has_requested_voters(); })) << describe_members();
+}
+
+// etcd needs three of four votes, and one of the three reachable voters is outdated.
+TEST_F(OneWitnessTest, ConfirmationResumesALeavingVoterThatMissedItsAnnouncement) {
+  ASSERT_TRUE(move_leadership(kNorth1));
+  request_voters(kPinned);
+  ASSERT_TRUE(wait_for_record(kNorth1, {4}));
+  signal_member(kWitness1, SIGSTOP);
+  ASSERT_TRUE(wait_for_record(kNorth2, {3, 4}));
+  restart_after_blackout(*this, kFive, {kNorth1});
+  kill_controllers({kSouth1});
+  ASSERT_LT(get_status(kWitness1).log_commit_index(), get_status(kNorth1).state().voter_record_index());
+  expect_stopped({kWitness1, kNorth1, kNorth2}, "confirm-restart");
+  ASSERT_EQ(confirm_action(kNorth1, Request::ACTION_CONFIRM_RESTART), "");
+  expect_map_survives(kNorth);
 }
 
 TEST_F(ThreeWitnessTest, AnyControllerReturnsEmptyOrRolledBackWhileASiteIsDown) {

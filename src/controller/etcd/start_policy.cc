@@ -180,6 +180,11 @@ bool ends_no_later(const Status* status, const Status* other) {
              std::pair(other->log_term(), other->log_index());
 }
 
+// Whether the log of `status` is known to end before that of `other`.
+bool ends_earlier(const Status* status, const Status* other) {
+  return ends_no_later(status, other) && !ends_no_later(other, status);
+}
+
 // Whether another holder has an entry that `status` lacks and that may be committed. Of the members that are
 // known to lack the entry, only a rolled-back one can have acknowledged it.
 bool is_stale(const Status* status, const Census& census) {
@@ -201,9 +206,8 @@ bool is_outside_earlier_quorums(const Status* status, const Statuses& members, c
   return census.generation == 1 && census.joining.empty() && census.absent.empty() &&
          std::ranges::count(census.running_before_record, status) ==
              std::ssize(census.running_before_record) &&
-         std::ranges::all_of(members, [&](const Status* member) {
-           return member == status || (ends_no_later(status, member) && !ends_no_later(member, status));
-         });
+         std::ranges::all_of(
+             members, [&](const Status* member) { return member == status || ends_earlier(status, member); });
 }
 
 // Whether `members` could elect a leader that lacks a committed entry. South wins a link cut, and the only
@@ -227,25 +231,39 @@ bool can_elect_stale_leader(const Statuses& members, const Census& census) {
   });
 }
 
-// Whether the stale ones among `members`, which include `status`, are a quorum with absent voters that may
-// run and lack the same entry. All but one of the quorum that committed it still hold it.
-bool can_complete_stale_quorum(const Status* status, const Statuses& members, const Census& census) {
-  // Fewer members resume only if none of them has lost an entry.
-  if (!census.can_detect_rollback(census.holders) || !is_stale(status, census)) return false;
-  Statuses stale = members;
-  std::erase_if(stale, [&](const Status* member) { return !is_stale(member, census); });
-  Statuses ahead = census.holders;
+// Whether `lacking`, which all lack one committed entry, can be a quorum together with the voters whose logs
+// are unknown. All but one of the quorum that committed the entry still hold it.
+bool can_form_quorum_without_entry(const Statuses& lacking, const Census& census) {
+  Statuses ahead = census.sources;
   std::erase_if(ahead, [&](const Status* member) {
     return std::ranges::any_of(
-        stale, [&](const Status* other) { return member == other || ends_no_later(member, other); });
+        lacking, [&](const Status* other) { return member == other || ends_no_later(member, other); });
   });
   return std::ranges::any_of(census.configurations, [&](const VoterSet& voters) {
     const size_t quorum = get_quorum_size(voters.size());
-    const size_t absent_count =
+    const size_t unknown_count =
+        count_members(census.joining, voters) +
         std::ranges::count_if(voters, [&](PeerId voter) { return census.absent.contains(voter); });
-    const size_t absent_holder_count = quorum - 1 - std::min(quorum - 1, count_members(ahead, voters));
-    return count_members(stale, voters) + absent_count >= quorum + absent_holder_count &&
-           absent_count > absent_holder_count;
+    const size_t unknown_holder_count = quorum - 1 - std::min(quorum - 1, count_members(ahead, voters));
+    return count_members(lacking, voters) + unknown_count - std::min(unknown_count, unknown_holder_count) >=
+           quorum;
+  });
+}
+
+// The invariant: a member that may have been rolled back starts only if, for each entry that it lacks and
+// that may be committed, no quorum can form among the voters that may lack the entry and may run. Those are
+// `members`, the absent and joining ones, and every member with a trusted log: it has lost nothing, so it
+// resumes with any trusted quorum, which need not see `status`.
+bool can_complete_stale_quorum(const Status* status, const Statuses& members, const Census& census) {
+  if (status->is_log_trusted() || !is_stale(status, census)) return false;
+  Statuses stale;
+  std::ranges::copy_if(census.sources, std::back_inserter(stale), [&](const Status* member) {
+    return (member->is_log_trusted() || std::ranges::count(members, member) > 0) && is_stale(member, census);
+  });
+  return std::ranges::any_of(stale, [&](const Status* latest) {
+    Statuses lacking = stale;
+    std::erase_if(lacking, std::bind_front(ends_earlier, latest));
+    return !ends_earlier(latest, status) && can_form_quorum_without_entry(lacking, census);
   });
 }
 
@@ -292,9 +310,8 @@ Selection select_members(const Census& census, bool is_rollback_excluded) {
   for (const Status* status : rank_candidates(census)) {
     if (selection.is_sufficient && !needs_all) break;
     members.push_back(status);
-    const bool is_exempt =
-        is_verified(status) || (is_rollback_excluded && std::ranges::count(census.holders, status) > 0);
-    if (!is_exempt && is_unsafe(status, members, census)) members.pop_back();
+    if (!is_verified(status) && !is_rollback_excluded && is_unsafe(status, members, census))
+      members.pop_back();
     selection.is_sufficient = members.size() > running_count && census.is_quorum(members);
   }
   return selection;
