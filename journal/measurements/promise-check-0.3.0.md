@@ -71,7 +71,7 @@ Three failures during development were errors of the harness, and were corrected
 
 ## Not checked
 
-- Commits after 578c06ea. One of them changes the rules by which etcd members resume.
+- Commits after 578c06ea, except that the three controller scenarios also passed with three new seeds on ef48ab59. That includes 669e9ef8, which changes how etcd members resume.
 - Real devices, separate machines, more than 8 nodes, more than a few hundred MB, throughput and latency.
 - Wrong or drifting clocks, and outcomes that are older than a few minutes.
 - The client libraries, tokens' roles, upgrades, S3, bulk loads, partitioned scans, and commits without an outcome key.
