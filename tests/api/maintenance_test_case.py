@@ -1,5 +1,6 @@
 """A lab test case with the steps that the runbooks of docs/maintenance.md share."""
 
+import atexit
 import base64
 import json
 import os
@@ -9,7 +10,6 @@ import socket
 import subprocess
 import time
 from collections.abc import Callable
-from contextlib import ExitStack
 from typing import Any
 
 from lab_test_case import LabTestCase
@@ -18,15 +18,32 @@ WAIT_TIMEOUT_SECONDS = 240
 Status = dict[str, Any]
 
 
+def reserve_ports(count: int = 1) -> int:
+    """Returns the first of `count` consecutive ports, which the kernel assigns to no socket while this process runs."""
+    ports: list[int] = []
+    while len(ports) < count:
+        # With SO_REUSEADDR, a server may bind the port of a socket that does not listen.
+        reservation = socket.socket()
+        atexit.register(reservation.close)
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        try:
+            reservation.bind(("127.0.0.1", ports[-1] + 1 if ports else 0))
+        except OSError:
+            if not ports:
+                raise
+            ports.clear()
+        else:
+            ports.append(reservation.getsockname()[1])
+    return ports[0]
+
+
 def find_free_addresses() -> list[str]:
-    with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
-        return [f"127.0.0.1:{listener.getsockname()[1]}" for listener in (first, second)]
+    return [f"127.0.0.1:{reserve_ports()}" for _ in range(2)]
 
 
 def make_address_options(host: str = "127.0.0.1") -> str:
     """For `controller add` and `move`."""
-    with ExitStack() as stack:
-        ports = [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(3)]
+    ports = [reserve_ports() for _ in range(3)]
     return (
         f"--directory lab --peer-address {host}:{ports[0]} --etcd-peer-address {host}:{ports[1]} "
         f"--etcd-client-address 127.0.0.1:{ports[2]}"

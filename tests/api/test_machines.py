@@ -3,7 +3,7 @@
 import os
 import unittest
 
-from maintenance_test_case import MaintenanceTestCase, Status, find_free_addresses, list_all_volumes
+from maintenance_test_case import MaintenanceTestCase, Status, list_all_volumes, reserve_ports
 
 
 def count_machine_copies(status: Status, machine: str) -> list[int]:
@@ -16,8 +16,8 @@ def count_machine_copies(status: Status, machine: str) -> list[int]:
 
 
 def find_free_port_options() -> str:
-    peer_port, client_port = (address.rpartition(":")[2] for address in find_free_addresses())
-    return f"--peer-port {peer_port} --client-port {client_port}"
+    # Each of a machine's nodes takes the next port.
+    return f"--peer-port {reserve_ports(4)} --client-port {reserve_ports(4)}"
 
 
 class MachineTest(MaintenanceTestCase):
