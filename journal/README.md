@@ -54,6 +54,8 @@ Each page has a subsystem's reusable rules, with the failure or wrong guess behi
 - [Data growth and other paths](measurements/other-paths.md)
 - [Performance of 0.1.0](measurements/performance-0.1.md)
 - [The commit log on one machine](measurements/performance-0.2.md)
+- [Figures from before the release of 0.3.0](measurements/performance-before-0.3.md)
+- [Performance of 0.3.0: every run](measurements/performance-0.3.md)
 - [Promise check of release 0.3.0](measurements/promise-check-0.3.0.md)
 - [Promise check of 2ff34ebd: functions, snapshots, splits, machines and restores](measurements/promise-check-2ff34ebd.md)
 - [Promise check of 4027901](measurements/promise-check-4027901.md)

@@ -30,7 +30,7 @@ The two were built together. The opening shows the first alone: each of its two 
 PostgreSQL took about 60 ms in the first series and 40 in the second, so part of the second column's gain is a quieter machine.
 
 A cell costs about 0.3 us, mostly in RocksDB's iterators. A disk runs two background reads at once, and only the asking site's copies are read, so this smallest cluster uses four threads.
-With a snapshot of two prefixes it took 155 to 201 ms against 48 to 58, which **misses** the target of three times. [performance.md](../../docs/performance.md#reports) has the lab's default cluster.
+With a snapshot of two prefixes it took 155 to 201 ms against 48 to 58, which **misses** the target of three times. [performance-before-0.3.md](../measurements/performance-before-0.3.md#reports) has the lab's default cluster.
 
 ## Yielding to counters
 

@@ -37,7 +37,7 @@ The rule on the record's age was built first (29f58db5), with 1 s. It raised the
 
 ## Result
 
-[performance.md](../../docs/performance.md#transaction-functions) has the alternating runs: the median falls from 13.8 to 5.8 ms, which equals that of the site's own records, and hot keys keep their p99.
+[performance-before-0.3.md](../measurements/performance-before-0.3.md#transaction-functions) has the alternating runs: the median falls from 13.8 to 5.8 ms, which equals that of the site's own records, and hot keys keep their p99.
 
 It saves no processor time, and can cost a disk read: the owner still reads the record's head for the condition, and its cache is no longer warm from the read. On a disk that is slower than the link, two reads lose to one round trip,
 so the copy then refuses. That rule is from arithmetic, and was not measured. The helper that takes its keys in advance still reads owners, because its function may remove conditions.

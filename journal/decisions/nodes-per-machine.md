@@ -70,7 +70,7 @@ The disk's file lock and the map keep the former node from using it, so an outda
 
 ## Measurements
 
-[performance.md](../../docs/performance.md#cores-of-one-machine) has the rates: 3.5 times one core's within the limit on p99, against a gate of 3 and a target of 5. One node gains nothing from 8 cores.
+[performance-before-0.3.md](../measurements/performance-before-0.3.md#cores-of-one-machine) has the rates: 3.5 times one core's within the limit on p99, against a gate of 3 and a target of 5. One node gains nothing from 8 cores.
 The change adds nothing to the commit path, so the whole gain is that of more processes.
 
 - At saturation a transaction costs the machine 120 to 170 us with one node and about 200 with six, whose locks and reads then cross sockets. That bounds the ratio at 5 to 7. The six nodes then used about 6 of their 8 cores.

@@ -74,7 +74,7 @@ The writer compares bytes rather than versions. That reads the shared chunks eac
 
 ## Results
 
-[performance.md](../../docs/performance.md#backup-and-restore) has the figures. The three changes that remove writes were measured only together, and the tasks' gain was not measured apart from them.
+[performance-before-0.3.md](../measurements/performance-before-0.3.md#backup-and-restore) has the figures. The three changes that remove writes were measured only together, and the tasks' gain was not measured apart from them.
 
 Images were already written once, by [staged values](staged-values.md), so they gain only the tasks. Their restore takes a third more CPU. One profile showed why in part: a snapshot's partitions span keyspaces,
 so the tasks of each keyspace, also an empty one, search the chunks for its first key.

@@ -37,7 +37,7 @@ Its cursor is an inode and an offset, because a rotation changes the names. A fi
 | Sampling one request in n | Cheap, but at 20 requests a second it says nothing for minutes. |
 | Space-Saving with a heap | Logarithmic, with a map lookup and an allocation for most keys of a uniform load. Not built. |
 | Count at the owners | It would see lock waits, but not offices, and it adds work to every volume of a transaction. |
-| **Misra-Gries in buckets of one cache line, at the node that received the request** | Chosen. [0.5 to 1.5 us a request](../../docs/performance.md#request-tracing). Among a million names, it finds all ten that have 0.2% each. |
+| **Misra-Gries in buckets of one cache line, at the node that received the request** | Chosen. [0.5 to 1.5 us a request](../measurements/performance-before-0.3.md#request-tracing). Among a million names, it finds all ten that have 0.2% each. |
 
 Conflicts have their own sketch, so that reads cannot displace them. Waiting for locks is not counted by key; it shows as the stage `lock` of slow requests.
 
