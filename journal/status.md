@@ -1,101 +1,84 @@
 # Status
 
-Model-written. The version is 0.3.0-dev; nothing has been released since 160e5a6. [known-issues.md](../docs/known-issues.md) lists the open bugs, and [lessons/](README.md) what they taught.
-No known bug gives a wrong answer, or loses a write that one of its two disk groups still has. One machine can hold both groups (M1; found by reading). **The speed goals are missed,** except that a rebuild fills the link.
-
-## Done since 160e5a6
-
-| Area | Result |
-|---|---|
-| Losses and wrong answers | [One rule for exactly once](decisions/exactly-once.md), [settings in the map](decisions/cluster-settings.md), backups that [distrust their store](decisions/backup-store-trust.md), and W1 to W10 |
-| Partial and second failures | [A sick site](decisions/sick-site.md), [a dead commit log](decisions/dead-commit-log.md), three witnesses, [changes of the controllers](decisions/changing-controllers.md), and [postponed copies](decisions/postponed-copies.md) on full disks |
-| Overload | [Stages](decisions/counter-stages.md) that refuse counters only in a proven overload, a throttle in all clients, and a rank for readers' lookups |
-| Commit path | [One sync](decisions/one-sync.md), the [partner commit](decisions/partner-commit.md), [less work](decisions/commit-path-work.md), a [recorded profile](decisions/commit-stalls.md), reads from the nearest copy, and several nodes per machine |
-| Storage | [A database per volume generation](decisions/volume-files.md), [one read per lookup](decisions/lookups.md), [staged values](decisions/staged-values.md) and a [segment index](decisions/segment-index.md) |
-| Recovery | [Pipelined snapshots that send only differences](decisions/snapshot-differences.md), [repair priorities and moves off slow nodes](decisions/repair-moves.md), backups and restores on the nodes, bulk loads, [volumes that split](../docs/growth.md), and a balance of bytes. Rebuilds send chunks, not files, and restores log their records instead of ingesting files. |
-| Applications | Transaction functions with range conditions, shared snapshots and aggregates, a Java client, one retry policy with conformance scenarios, and a tutorial |
-| Operators | Rolling upgrades, authors of changes, `twinstore audit`, `twinstore load`, request ids, and etcd 3.5 |
+Model-written. This is release 0.3.0. [known-issues.md](../docs/known-issues.md) lists the open bugs, and [lessons/](README.md) what the others taught.
+No known bug loses an acknowledged write, or gives a wrong answer within the [guarantees' assumptions](../docs/guarantees.md). **The speed goals are missed.**
+On one site that has also lost a node, 2,000 tx/s and 20,000 lookups a second are served, with 3 of 80,000 transactions failed. While that site rebuilds a disk group too, 0.2% and 7% fail. Nothing has run with more than 111 GB.
 
 ## Figures
 
-The linked files have the methods. Most are single runs on a shared machine. The benchmark machine lost up to 11 cores to its hypervisor in half of its runs.
+[performance.md](../docs/performance.md) and [scale.md](../docs/scale.md) have the methods and all runs. Bold marks a missed gate.
 
-| Measure | 160e5a6 or before the change | Now | Gate | Source |
-|---|---|---|---|---|
-| Highest rate against PostgreSQL, one disk | 0.65x | **0.9x** | 1.8x | [One undisturbed run of three](measurements/commit-path-against-postgresql.md) |
-| The same with both in memory, without real syncs | | **1.6x**; 28,000 tx/s | | The same |
-| CPU per transaction, disk; memory, us | 1,305 to 1,691 | **886**; 504 | 600 | The same |
-| One machine's rate, 8 cores against 1 | 1.4x | 3.5x; worst run **2.9x** | 3x | [Three runs, in memory](../docs/performance.md#cores-of-one-machine) |
-| Median commit at 2,000 tx/s, ms | 8.6 | 4.9 | 8 | [Two runs](decisions/partner-commit.md). No gain on 48 virtual machines. |
-| Idle CPU of 48 nodes, cores | 3.7 to 4.6 | 2.24 to **2.54** | 2.5 | [Idle cost](decisions/idle-cost.md), before 4459974 |
-| Site's failover, 48 machines, s | 0.79 | 0.63 | 1 in each of five | [One loss each](measurements/where-the-time-goes.md), before 4459974 |
-| Rebuild of 99 GB, 48 machines, s | 136 | 95 | 95 (limit 79) | The same |
-| Counter p99 in a rebuild: across the link; inside a site | 3.3x; 4.0x | 1.49x (1.19x simulated); 1.35x, but **16x** in another run | 1.5x | [Repair latency](decisions/repair-latency.md) |
-| Transactions that fail at a site's loss under 20,000 lookups/s | 383 | 0 | 0 | [Simulator only](decisions/counter-stages.md) |
-| Goodput at 2x and 5x: simulator; real processes | | 93% or more; **52 to 72%** | 90% | The same |
-| Link bytes after a trimmed log, 1% changed | 100% | 0.7 to 2.7% | 10% | [Differences](decisions/snapshot-differences.md) |
-| Rebuild with one slow machine, against the link | 1.5x | **1.5x** (1.25x equal nodes) | 1.3x | [One lab run](decisions/repair-moves.md) |
-| Restore, device bytes per byte and copy: text; images; random | 4.2; 1.05; 4.6 | 1.14; 1.05; **2.66** | 1.5 | [Performance](../docs/performance.md#backup-and-restore) |
-| Restore rate from 4 to 8 nodes, MB/s | 25 to 35 | **41 to 59** | Grows with the nodes | The same |
-| Bytes; owners per node after doubling the nodes | Some have none | Within 11%; 17% | 25% | [One run](decisions/placement.md) |
-| Statewide count against PostgreSQL, 1; 4 million rows | 70x | 1 to 2x; **about 4x** | 3x | [Performance](../docs/performance.md) |
-| Device reads per present; absent key | 3.5; 1.2 | 1.00; 0.008 | 1.2; 0.1 | [Lookups](decisions/lookups.md) |
-| Device bytes per photo byte | 14.2 | 4.43, but 6.2 on 48 machines | 5 | [Staged values](decisions/staged-values.md) |
-| Lines in `src/` | 67,400 | **92,300** | Fewer | |
+| Measure | 160e5a6 | 0.3.0 | Gate |
+|---|---|---|---|
+| Highest rate with p99 under 50 ms, one disk, tx/s | 9,300 | 14,500 | |
+| The same against PostgreSQL; with both in memory | 0.6x | **0.9x; 1.6x** | 1.8x |
+| CPU per transaction, disk; memory, us | 1,390 | **830**; 560 | 600 |
+| Highest committed rate on four machines against PostgreSQL, without the limit on p99 | | 1.9 to 2.7x, one run; equal within the limit | |
+| Median commit at 2,000 tx/s, ms | 8.6 | 6.2 | 8 |
+| One machine's rate, 8 cores against 1 | 1.4x | 3.5x; **one run of three passed no step** | 3x |
+| Idle CPU of 48 nodes, cores ([not remeasured](decisions/idle-cost.md)) | 3.7 to 4.6 | 2.24 to **2.54** | 2.5 |
+| Service gap on 48 machines, with 2,000; 20,000 lookups/s, s | 0.8 to 2.4 | 0.64 to 0.90; **1.02 to 1.73** | 1 |
+| Rebuild on 48 machines, against plain TCP | 1.26x | **1.5x; unfinished at 2.4x with starved machines** | 1.2x; 1.3x |
+| Counter p99 in a rebuild: across the link; inside a site | 1.3 to 2.8x; up to 6x | **2.5x; 1.9x** | 1.5x |
+| Restore on 48 machines, TB a day | 3 to 6 | **7.5** | 30 |
+| [Goodput](decisions/shared-cpu-overload.md) at 2x; 5x, on a shared core | | 104%; **80% (51 to 108)** | 90% |
+| Link bytes after a trimmed log, 1% changed ([not remeasured](decisions/snapshot-differences.md)) | 100% | 0.7 to 2.7% | 10% |
+| [Device reads](measurements/density-gates.md) per present; absent key | 3.8; 1.9 | 1.0; 0.006 | 1.2; 0.1 |
+| Device bytes per photo byte: one machine; 48 | 12.7 | 4.43; **6.2** | 5 |
+| Statewide count against PostgreSQL, 1; 4 million rows | 70x | 1.6x; 2.6x | 3x |
+| Lines in `src/` | 67,400 | **92,600** | Fewer |
+
+Two figures are **worse than before**, each across different machines:
+
+- The rebuild took 1.2x at 8b7a3c1. The [link window and the repair threads' pauses](decisions/repair-latency.md) came afterwards, and are suspected. They did not bring p99 to its gate on separate machines.
+- Zipf keys reach 880 tx/s, against 1,800 in 0.2.0. In three alternating runs at 1,200 tx/s, 5786da36 was no better than the release, so the cause is older. It was not found.
 
 ## Checks
 
 | Check | Code | Result |
 |---|---|---|
-| [Independent history check](measurements/promise-check-2ff34ebd.md) | 2ff34eb, ce868c4 | 417,000 commits and 5,900 splits. No loss. One wrong answer, C88 below. |
-| The same history check, with a new seed | 8c0384a, 45fd17f | 14 scenarios each, no violation. `src/` has not changed since. |
-| Independent reading of backup and restore | | **Three wrong answers in the new restore,** and five other bugs. All are fixed with tests. |
-| Independent reading of transactions and clients | | **One wrong answer (C88):** a repeated transaction function returned an unvalidated value. Fixed. |
-| Independent readings of splits, and of linked value files | | No loss in a live copy. **One loss in the quarantine,** and four faults of availability. All are fixed with tests. |
-| Second reading of seed 7014065 | | The checker was wrong, and so was the product: restores to a moment could **drop an add (B65)**. Fixed. |
-| [Review of the changed tests](measurements/changed-tests-since-4459974.md) | e45e240 | Five had become weaker and are repaired. Two remain weaker, with reasons. A second reader covered the rest through 45fd17f, with the last product fixes, and rejected moving S7's script out of `make test`. It is back, and **failed one of seven runs** for an unknown reason. |
-| 4,000 new seeds, from 9,100,000 | ce868c4 | Ten showed the resumed restore's bug, and one an error of the checker. All pass now. |
-| 12,000 new seeds, from 9,200,000 | 9357d4e | **Three fail (U17), and are not fixed.** Copies had not converged 20 s after the last blackout. With a longer timeout, which was not kept, they agree 1 to 6 s later. |
+| 20,000 new seeds, from 11,000,000 | 578c06ea | None fails. They reach 142 of the 156 probes. |
+| [Independent history check](measurements/promise-check-0.3.0.md) and the chaos drill | 578c06ea | 96 runs and 187,691 commits: no loss, no wrong answer. 32 more runs with 70,261 commits pass on the final code, b1ecf4fe. |
+| Histories on 48 machines | 5786da36 | 120 histories with 3.5 million commits pass. |
+| [Reproduction scripts](measurements/release-checks-0.3.0.md), 17 of them adapted | b1ecf4fe | 164 of 169 pass. Three show U9 and U14. Two failed on shared CPUs and passed with more: a partial cut (F29), and hard disks (5 of 850 requests). |
+| `twinstore-lab demo`, and `drill site-failover` | b1ecf4fe | The demo and six of seven scenarios pass, and all histories are valid. **`power-loss` failed its 99%** with 96.9%; it was overloaded before its fault, beside other labs. The same seed passed on a quieter machine. |
+| Planted bugs; sanitizers | 5786da36 to 5636e292 | All 185 are detected. TSan found one race, which is fixed. Some suites and the fuzzers were not run. |
+| [Second reading](measurements/changed-tests-since-5786da36.md) of the changes and tests since 5786da36 | | Four ways to fork the cluster map with one rolled-back controller were found, of which the first fix had introduced one. All are fixed with tests. |
+| [The manual, tried from the package](measurements/manual-trial.md) | | About 70 passages were rewritten. The package lacked the lab and the clients, and has them now. |
+| `make test` beside other work, at a load average of 190 | 0c7ef567 | Two tests failed. One fixture did not keep its ports, which is fixed. `MemoryLimitTest` gets `unavailable` when its nodes are starved of CPU, also at 5786da36; that is not fixed. |
 
-The sanitizers, real Amazon S3 and the systemd steps were not run. `make test` runs etcd 3.4 only. Most new planted bugs were checked by hand-built mutants, not by a full run of `sim/plant_bugs.py`.
+Real Amazon S3, the systemd steps and `apt install` were not run. `make test` runs etcd 3.4 only, and takes 11 to 13 minutes with its build, against a goal of 10.
 
-## Missed gates
+## Gates that do not hold
 
-| Gate | State |
+| Subject | State |
 |---|---|
-| 20,000 seeds pass | U17. The simulated store should probably share consecutive snapshots, as the real one does; that cause was traced in seed 9400056 only. |
-| 1.8 times PostgreSQL, 600 us | The benchmark's 24 disk directories share one device, which [stalls](decisions/commit-stalls.md) under 25 to 30 KB per transaction. In memory the loops are the limit, with a flat profile. A comparison with a device per copy is not made. |
-| Flat goodput on real processes (U9) | Handshakes are suspected; it was not profiled. |
-| Four nodes a site, 20,000 connections | No request fails, but p99 is 0.5 s during the return, on 10 shared cores. |
-| Rebuild p99, restore rate and service gap at 48 nodes | The present code has not run on separate machines. |
-| 30 or 100 TB restored in a day | Marginal and missed, by extrapolation from 8 nodes. Outcomes, the sorting of changes and an import's parsing still run in one process. |
-| Reports yield to counters | Four continuous aggregates raise counter p99 from about 40 to 100 ms. |
-| A full disk only refuses | N7, U6 and a narrower S7 are open. Photos at full rate were not rerun for false evictions. |
-| A smaller retry policy | It has fewer rules, and more code. C++ exposes no request id. |
-| A new mechanism deletes the old one; `src/` shrinks; simpler failure detection | The partner commit stands beside the former path, which busy nodes take. `src/` grew by 24,900 lines, and admission and detection have more constants. |
-| Each change's own gain | Measured only together: a snapshot's read-ahead and overlap, the restore's three changes that remove writes, and the partner commit with two other changes. |
-| Deterministic tests in 10 minutes | Lab tests still use real time. |
+| Exactly once and losses | All hold, except that `src/` grew as a whole. |
+| Partial failures and overload | [The sweep](measurements/partial-failure-gates.md) passes at the 16 levels that were run. Goodput, retry storms and F26, F27 and F29 are open. Detection and admission have more constants than before, not fewer. |
+| Commit rate | Two designs were measured. The [sequencer prototype](decisions/sequencer.md) has about twice the rate without failover, and would not reach 2.5x either. [The profile](decisions/commit-stalls.md) is flat, and the shared device stalls when its host lacks CPU. The partner commit stands beside the former path. |
+| Four nodes a site with 20,000 connections | Not shown: our machines allow too few open files. With 9,500, no request fails, and the whole run's p99 was 135 ms before the last overload changes and 260 ms after, in one run each. |
+| Dense storage | [The gates](measurements/density-gates.md) hold on one machine. Figures for 8 TB a node are extrapolated from 7.4 GB. U6 and a part of S7 are open. |
+| Recovery | The rebuild's time and p99, a slow machine (F28) and the restore's rate (B66) miss their gates on 48 machines. Rebuilds send chunks, not files. |
+| The manual | 60,000 words. It has a newcomer's path, but is not short. |
 
 ## Next
 
-1. One run on 48 machines: the site's loss with readers' and writers' lookups, rebuild p99, restore rate, five service gaps, and PostgreSQL with a device per copy.
-2. Profile goodput on real processes. Make aggregates and compactions use `share_cpu()`.
-3. The manual, tried by a newcomer; the sanitizers; all planted bugs; the reproductions that need adapting.
-4. Before the release: `scripts/update-profile`, and archives of disk format 5 and its repository in `tests/upgrade/`.
+1. Rebuild: measure the link window and `share_cpu()` each by itself on separate machines. Let the window test whether a decrease removes a delay (F28).
+2. Restore: write outcomes on the nodes, sorted by volume (B66).
+3. Find the loss on Zipf keys since 0.2.0.
+4. Latency under stolen CPUs. A commit passes about ten event loops and waits for each, so 5 stolen cores raised its median from 6 to over 20 ms.
+5. The start policy of etcd members took four patches for this release, and random schedules missed one of its forks. It needs an exhaustive model check.
 
 ## Leads
 
-- With 6 to 8 cores stolen, PostgreSQL passed 6,400 tx/s, while Twinstore once failed at 1,300. A commit passes about ten loops, and waits for each.
-- Repair priorities order each source's copies only. `KeyspacesAreMirroredInTheOrderOfTheirRepairPriorities` failed on 2ff34eb, and passes since by another schedule. Sources could compare ranks in their heartbeats.
-- The reclaimer's rule for an empty predecessor has no deterministic test.
-- Thin margins: `syncing_disk_stops_all_writes`, the test of repair priorities, the link cases of `SurgeTest`, `ReturningSiteDelaysFewCounters*` and `DelayTest.SlowDisksInBothSites*`.
-- The simulator's disks have no sizes in random seeds, so these barely reach postponed copies or automatic splits. Its restore model cannot detect restores of moments A, B, A.
+- At low rates, the rewrite of a log segment keeps most commit log entries, [contrary to its design](decisions/segment-index.md). That is about 23% of the log's bytes.
+- Repair priorities order each source's copies only, and their test has a thin margin. So have `syncing_disk_stops_all_writes`, the link cases of `SurgeTest`, `ReturningSiteDelaysFewCounters*` and `DelayTest.SlowDisksInBothSites*`.
+- Recovery trusts two reopened disks in two groups of one machine. Only a cluster with such a machine, during a move between its disks, has both in one configuration.
+- The simulator's disks have no sizes in random seeds, and it charges no CPU time to repair threads. Its restore model cannot detect restores of moments A, B, A.
 - Controllers' logs contain the prefixes of tokens and exports. Status can be healthy before a returned site has the open snapshots.
-- A verification pass that resumes can skip the second link of a shared value file. A catch-up counts inherited values twice in a volume's size. A split's child does not inherit a pending scrub verdict.
+- A quorum that is lost again within a second repeats `CONTROLLER_QUORUM_RESTORED` with the first start time.
 - With about 256 keyspaces, a fourth run of an interrupted restore may exceed the map's list of restores.
-- Clients' TCP probes were not measured in a real overload, nor behind a load balancer that ignores half-closed connections.
-- A storage batch that both drops a generation and carries large cells would be mishandled. No caller builds one.
+- Clients' TCP probes were not measured in a real overload, nor behind a load balancer that ignores half-closed connections. The pacing of handshakes has no test.
 - When all disks slowed to 700 ms one group after another, commit logs stayed on one copy for at least 20 s (one run).
 - A token that may write a whole keyspace can abort another office's helper there, if that has the default outcome key.
 - For 27 hours after an upgrade, any unavailable volume can fail a helper.
-- The rvalue overload of `Transport::send` no longer saves a copy, and can go. A change of a proto rebuilds nearly everything, at about 50 core-minutes.
