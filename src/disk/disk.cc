@@ -357,7 +357,8 @@ Result<FileSize> Disk::measure_file(const std::string& path) {
     if (::stat(path.c_str(), &attributes) != 0) error.assign(errno, std::generic_category());
   }));
   return FileSize{static_cast<uint64_t>(attributes.st_size),
-                  static_cast<uint64_t>(get_used_size(path, attributes)), attributes.st_nlink};
+                  static_cast<uint64_t>(get_used_size(path, attributes)), attributes.st_nlink,
+                  attributes.st_ino};
 }
 
 Result<bool> Disk::has_path(const std::string& path) {

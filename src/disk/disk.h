@@ -50,6 +50,7 @@ struct FileSize {
   // Without the holes.
   uint64_t used_bytes = 0;
   uint64_t link_count = 0;
+  uint64_t inode = 0;
 };
 
 class Disk;

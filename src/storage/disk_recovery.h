@@ -15,7 +15,7 @@ struct RecoveredDisk {
   std::vector<std::string> recorded_uuids;
   std::vector<Incarnation> incarnations;
   LogCatalog catalog;
-  std::vector<LoggedValueFile> value_files;
+  LoggedValueFiles value_files;
   std::shared_ptr<SegmentWriter> writer;
   std::shared_ptr<CellDatabase> database;
   VerificationProgress verification;

@@ -167,8 +167,18 @@ struct DiskUsage {
   std::map<VolumeId, uint64_t> value_bytes;
 };
 
+// A large cell that fails its checksum, or whose file is missing.
+struct DamagedValue {
+  VolumeId volume = 0;
+  std::string key;
+  // That of the intact cell.
+  uint64_t checksum = 0;
+
+  auto operator<=>(const DamagedValue&) const = default;
+};
+
 struct DiskHealth {
-  // Set for good after an I/O error or a checksum mismatch.
+  // Set for good after an I/O error, or a checksum mismatch in anything but a large value.
   std::optional<std::string> error;
   // Durable, and increased by every log sync. A lower value after reopening reveals a rollback.
   uint64_t write_counter = 0;
@@ -204,6 +214,10 @@ struct DiskHealth {
   uint64_t deletion_room_bytes = UINT64_MAX;
   // Damaged files that only an operator removes, as of when the disk was opened. Part of `used_bytes`.
   uint64_t quarantined_bytes = 0;
+  // The damaged values that have waited for a repair for longer than a read does.
+  size_t unrepaired_value_count = 0;
+  // All large values are being verified at full speed, because some may be damaged.
+  bool has_unverified_values = false;
   // The cache that would keep the indexes and filters of this disk in memory, and what all disks share.
   uint64_t index_cache_bytes = 0;
   uint64_t node_cache_bytes = 0;
@@ -265,6 +279,9 @@ class DiskStore {
   virtual void create_snapshot(CellSpace space,
                                std::function<void(std::shared_ptr<const StoreSnapshot>)> done) = 0;
 
+  // A read or scan of a damaged value waits a short time for repair_value(). It then returns a placeholder
+  // for the cell; see value_reference.h. A placeholder that is written or exported stays a damaged value.
+  //
   // Returns false, leaving `value` unspecified, if the answer needs I/O.
   virtual bool try_read(CellSpace space, std::string_view key, CellValue& value) = 0;
   virtual void read(CellSpace space, std::string key, WorkClass work_class,
@@ -275,6 +292,14 @@ class DiskStore {
   virtual void read_head(CellSpace space, std::string key, WorkClass work_class,
                          std::function<void(std::optional<CellHead>)> done) = 0;
   virtual void scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done) = 0;
+
+  // Returns up to `max_count` damaged values whose repair is due, first those for which a read waits. Each is
+  // returned again after a delay, until it is repaired or overwritten.
+  virtual std::vector<DamagedValue> take_due_repairs(size_t /*max_count*/) { return {}; }
+  // Reads the cell that another disk lacks. `done` gets no value unless this disk has it intact.
+  virtual void read_intact_value(DamagedValue /*value*/, std::function<void(CellValue)> /*done*/) {}
+  // Stores `cell` in place of the damaged value of `key` that has its checksum, if there is one.
+  virtual void repair_value(VolumeId /*volume*/, std::string /*key*/, std::string /*cell*/) {}
 
   // Reads cells into a chunk, and may omit expired ones. Unless `work_class` is kCounter, this method and the
   // next one do their work on threads of low priority.

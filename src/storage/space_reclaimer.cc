@@ -21,7 +21,8 @@ std::vector<ByteRange> find_holes(std::span<const ValueExtent> extents, uint64_t
   };
   for (const ValueExtent& extent : extents) {
     add_hole(extent.offset);
-    start = align_up(extent.offset + extent.size);
+    // Extents overlap in a file whose number 0.3.0 has used twice.
+    start = std::max(start, align_up(extent.offset + extent.size));
   }
   add_hole(file_size);
   return holes;

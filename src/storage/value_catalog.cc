@@ -90,14 +90,18 @@ Result<bool> ValueCatalog::try_link_file(CellSpace space, ValueFileNumber number
   {
     const std::lock_guard lock(mutex_);
     const auto state = spaces_.find(space);
-    if (state != spaces_.end() && state->second.file_sizes.contains(number)) return true;
+    if (state != spaces_.end() && state->second.adopted_files.contains(number)) return true;
   }
   Disk& disk = directory_.disk;
   const std::string source = get_log_value_directory(disk).get_file_path({space.volume}, number);
-  Result<bool> is_linked = disk.measure_file(source).and_then([&](FileSize size) -> Result<bool> {
+  const std::string target = directory_.get_file_path(space, number);
+  Result<bool> is_linked = disk.measure_file(source).and_then([&](FileSize logged) -> Result<bool> {
+    const Result<FileSize> existing = disk.measure_file(target);
+    if (existing || existing.error().code != ErrorCode::kNotFound)
+      return existing.map([&](FileSize own) { return own.inode == logged.inode; });
     // Each generation punches holes wherever its own index has no value.
-    if (size.link_count > 1) return false;
-    return disk.link_file(source, directory_.get_file_path(space, number)).map([] { return true; });
+    if (logged.link_count > 1) return false;
+    return disk.link_file(source, target).map([] { return true; });
   });
   if (!is_linked && is_linked.error().code == ErrorCode::kNotFound) return false;
   if (is_linked.value_or(false)) TWINSTORE_TRY_IO(disk.sync_directory(directory_.path));
@@ -115,6 +119,7 @@ Result<std::optional<ValueExtent>> ValueCatalog::try_adopt(CellSpace space, std:
   const uint64_t key_hash = compute_checksum(key);
   const std::lock_guard lock(mutex_);
   Space& state = spaces_[space];
+  state.adopted_files.insert(extent->file);
   uint64_t& size = state.file_sizes[extent->file];
   size = std::max(size, extent->offset + extent->size);
   if (extent->version == 0) {
@@ -251,6 +256,7 @@ bool ValueCatalog::remove_file(CellSpace space, ValueFileNumber number, uint64_t
   Space& state = spaces_.at(space);
   if (state.file_sizes.at(number) != size) return false;
   state.file_sizes.erase(number);
+  state.adopted_files.erase(number);
   if (state.active_file == number) state.active_file = 0;
   return true;
 }

@@ -106,11 +106,14 @@ class ValueCatalog {
     uint64_t added_bytes = 0;
     std::vector<std::string> sample_keys;
     std::set<ValueFileNumber> logged_files;
+    // Those of its files that are known to be links to the log's current file of the same number.
+    std::set<ValueFileNumber> adopted_files;
     // The file of each staged cell that was adopted, by the hash of its key. `filter` need not match these.
     std::map<uint64_t, ValueFileNumber> staged_files;
   };
 
-  // Returns false if the log has released the file, or another generation has it.
+  // Returns false if the log has released the file, another generation has it, or `space` has another
+  // file of that number.
   Result<bool> try_link_file(CellSpace space, ValueFileNumber number);
 
   const ValueDirectory directory_;

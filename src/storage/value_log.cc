@@ -19,8 +19,7 @@ constexpr size_t kMinReadEntryCount = 16;
 }  // namespace
 
 ValueLog::ValueLog(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool, DiskLog& log,
-                   CellStore& cells, std::shared_ptr<CellDatabase> database,
-                   const std::vector<LoggedValueFile>& files)
+                   CellStore& cells, std::shared_ptr<CellDatabase> database, const LoggedValueFiles& stored)
     : executor_(executor),
       log_(log),
       cells_(cells),
@@ -28,9 +27,14 @@ ValueLog::ValueLog(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& p
       disk_(database_->get_values().get_directory().disk),
       write_queue_(pool, kWriteConcurrency),
       read_queue_(pool, kReadConcurrency),
-      maintenance_queue_(pool, 1) {
-  for (const LoggedValueFile& file : files) {
-    files_[last_number_ = file.number] = std::make_shared<File>(file, executor_.get_runtime().now());
+      maintenance_queue_(pool, 1),
+      last_number_(stored.last_number) {
+  // The cells may keep a file long after the log has released it.
+  for (const auto& [space, sizes] : database_->get_values().list_files()) {
+    if (!sizes.empty()) last_number_ = std::max(last_number_, sizes.rbegin()->first);
+  }
+  for (const LoggedValueFile& file : stored.files) {
+    files_[file.number] = std::make_shared<File>(file, executor_.get_runtime().now());
     volumes_.try_emplace(file.volume);
     database_->get_values().get_log_index().add_file(file.number);
   }
@@ -103,9 +107,7 @@ void ValueLog::add_values(VolumeId id, LogEntry& entry, Batch& batch) {
 void ValueLog::allocate_span(VolumeId id, ValueSpan& span) {
   ValueFileNumber& number = volumes_[id].active_file;
   if (number == 0) {
-    // The cells may keep a file long after the log has forgotten its number.
-    number = last_number_ =
-        std::max(last_number_ + 1, kFirstLoggedValueFile + executor_.get_runtime().get_wall_micros());
+    number = ++last_number_;
     files_[number] = std::make_shared<File>(LoggedValueFile{number, id});
     database_->get_values().get_log_index().add_file(number);
   }

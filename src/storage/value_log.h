@@ -11,7 +11,7 @@ namespace twinstore {
 class ValueLog {
  public:
   ValueLog(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool, DiskLog& log, CellStore& cells,
-           std::shared_ptr<CellDatabase> database, const std::vector<LoggedValueFile>& files);
+           std::shared_ptr<CellDatabase> database, const LoggedValueFiles& stored);
 
   void append(VolumeId volume, std::vector<LogEntry> entries, Task on_synced);
   void write_metadata(VolumeId volume, std::string metadata);
@@ -105,7 +105,7 @@ class ValueLog {
   std::map<ValueFileNumber, FilePin> files_;
   // Those that have had a file since the disk was opened.
   absl::flat_hash_map<VolumeId, Volume> volumes_;
-  ValueFileNumber last_number_ = 0;
+  ValueFileNumber last_number_;
   uint64_t retention_bytes_ = UINT64_MAX;
   // Appended since all files were last sealed.
   uint64_t round_bytes_ = 0;

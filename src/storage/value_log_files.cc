@@ -58,20 +58,23 @@ Result<bool> has_readable_values(Disk& disk, VolumeId volume, const SpannedEntry
 
 }  // namespace
 
-Result<std::vector<LoggedValueFile>> list_logged_value_files(Disk& disk, const LogCatalog& catalog) {
+Result<LoggedValueFiles> list_logged_value_files(Disk& disk, const LogCatalog& catalog) {
   const ValueDirectory directory = get_log_value_directory(disk);
-  std::vector<LoggedValueFile> files;
+  LoggedValueFiles listed;
   const auto names = disk.list_directory(directory.path);
-  if (!names && names.error().code == ErrorCode::kNotFound) return files;
+  if (!names && names.error().code == ErrorCode::kNotFound) return listed;
   TWINSTORE_TRY_IO(names);
   const auto last_indexes = read_last_indexes(disk);
   TWINSTORE_TRY_IO(last_indexes);
+  // It also lists released files, whose last index a new file must not inherit.
+  if (!last_indexes->empty()) listed.last_number = last_indexes->rbegin()->first;
   for (const std::string& name : *names) {
     const auto id = parse_value_file_name(name);
     if (!id) continue;
     const Result<FileSize> size = disk.measure_file(directory.path + '/' + name);
     TWINSTORE_TRY_IO(size);
-    LoggedValueFile& file = files.emplace_back(id->second, id->first.volume, size->logical_bytes);
+    LoggedValueFile& file = listed.files.emplace_back(id->second, id->first.volume, size->logical_bytes);
+    listed.last_number = std::max(listed.last_number, file.number);
     if (const auto stored = last_indexes->find(file.number); stored != last_indexes->end()) {
       file.last_index = stored->second;
       continue;
@@ -79,8 +82,8 @@ Result<std::vector<LoggedValueFile>> list_logged_value_files(Disk& disk, const L
     for (const LogRun& run : catalog.get_runs(file.volume))
       file.last_index = std::max(file.last_index, run.last);
   }
-  std::ranges::sort(files, {}, &LoggedValueFile::number);
-  return files;
+  std::ranges::sort(listed.files, {}, &LoggedValueFile::number);
+  return listed;
 }
 
 Result<> write_last_indexes(Disk& disk, const std::vector<LoggedValueFile>& files) {

@@ -17,11 +17,17 @@ struct LoggedValueFile {
   LogIndex last_index = 0;
 };
 
+struct LoggedValueFiles {
+  // By ascending number.
+  std::vector<LoggedValueFile> files;
+  // Neither a file nor a stored last index has a higher number.
+  ValueFileNumber last_number = kFirstLoggedValueFile;
+};
+
 // Each value follows this many bytes, which stand for the version of a cell that refers to it.
 inline constexpr size_t kLoggedValuePrefixBytes = sizeof(Timestamp);
 
-// By ascending number.
-Result<std::vector<LoggedValueFile>> list_logged_value_files(Disk& disk, const LogCatalog& catalog);
+Result<LoggedValueFiles> list_logged_value_files(Disk& disk, const LogCatalog& catalog);
 // Stores the `last_index` of files to which no further entry will refer.
 Result<> write_last_indexes(Disk& disk, const std::vector<LoggedValueFile>& files);
 

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include <fstream>
+
 #include "storage/log_format.h"
 #include "storage/value_spans.h"
 #include "tests/storage/store_fixture.h"
@@ -69,6 +71,18 @@ class ValueLogTest : public StoreFixture {
   uint64_t get_used_bytes() { return get_store().get_health().used_bytes; }
   std::vector<std::filesystem::path> list_log_files() {
     return find_files(get_disk_path("log-values"), ".values");
+  }
+
+  // Stops the process once the log has no value file. All entries must be applied.
+  void release_all_files() {
+    // The newest file of the disk is always within the retention.
+    wait_for_task([&](Task done) { get_store().append(kVolume + 1, {make_entry(1)}, std::move(done)); });
+    options_.log_retention_bytes = 1;
+    restart_process();
+    wait_until([&] { return list_log_files().size() == 1; });
+    get_store().remove_volume(kVolume + 1);
+    wait_until([&] { return list_log_files().empty(); });
+    stop_process();
   }
 };
 
@@ -248,6 +262,39 @@ TEST_F(ValueLogTest, RestartTrimsOnlyTheEntriesOfOverdueFiles) {
   wait_until([&] { return list_log_files().size() == 2; });
   EXPECT_EQ(get_first_index(), 7);
   expect_entries(7, 14);
+}
+
+TEST_F(ValueLogTest, NewFileIsNumberedAboveThoseThatOnlyTheCellsKeep) {
+  put_values(1, 1);
+  release_all_files();
+  const std::filesystem::path path = find_files(get_disk_path("cells"), ".values").at(0);
+  std::filesystem::remove(get_disk_path("log-values/last-indexes"));
+  restart_process();
+  put_values(2, 2);
+  EXPECT_GT(list_log_files().at(0).filename(), path.filename());
+  expect_cells(1, 2);
+}
+
+TEST_F(ValueLogTest, CellsDoNotTakeAnotherFileOfTheSameNameForTheLogs) {
+  append_values(1, 1);
+  stop_process();
+  std::ofstream(get_disk_path("cells/values") / list_log_files().at(0).filename()) << make_cell(2);
+  restart_process();
+  expect_entries(1, 2);
+  write_cells(kVolume, {{"1", make_cell(1)}}, 2);
+  expect_cells(1, 1);
+}
+
+TEST_F(ValueLogTest, NewFileDoesNotInheritTheLastIndexOfAReleasedOne) {
+  append_values(1, 1);
+  write_cells(kVolume, {}, 2);
+  release_all_files();
+  options_.log_retention_bytes = 20 * kValueBytes;
+  restart_process();
+  append_values(2, 2);
+  restart_process();
+  run_loop_for(500ms);
+  expect_entries(3, 4);
 }
 
 TEST_F(ValueLogTest, CrashBeforeTheDeletionOfAFileTrimsNoFurtherEntry) {
