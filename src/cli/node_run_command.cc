@@ -136,7 +136,7 @@ Result<int> run_node(const NodeArguments& arguments) {
   // Each append opens the file again, so a rotation needs no signal.
   const std::filesystem::path read_log_path =
       config->directory / (node_options.has_own_read_log ? config->topology.read_log_path : "reads.log");
-  node_options.append_read_log = std::bind_front(append_to_file, read_log_path);
+  node_options.append_read_log = std::bind_front(append_lines_to_file, read_log_path);
   node_options.search_read_log = std::bind_front(search_read_log, read_log_path);
   if (node_options.has_own_read_log) {
     if (const Result<> result = node_options.append_read_log(""); !result)

@@ -1,7 +1,6 @@
 // twinstore get, scan, aggregate, put, delete, commit and transaction.
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 
 #include <cstring>
 
@@ -33,10 +32,10 @@ struct WriteArguments {
 // Control characters are escaped, so that a record cannot drive the terminal.
 void print_record(const v1::Record& record) {
   std::string value = record.version() == 0 ? "(absent)" : "(changed since)";
-  if (record.value().has_text()) value = fmt::format("\"{}\"", absl::Utf8SafeCEscape(record.value().text()));
+  if (record.value().has_text()) value = fmt::format("\"{}\"", escape_text(record.value().text()));
   if (record.value().has_data()) value = fmt::format("({} bytes)", record.value().data().size());
   if (record.value().has_integer()) value = std::to_string(record.value().integer());
-  fmt::print("{}\t{}\t{}\n", absl::Utf8SafeCEscape(record.key()), record.version(), value);
+  fmt::print("{}\t{}\t{}\n", escape_text(record.key()), record.version(), value);
 }
 
 Result<std::string> read_input(const std::string& path, size_t max_bytes) {
@@ -110,7 +109,7 @@ Result<int> aggregate_records(const ClientArguments& arguments, const std::vecto
   std::vector<std::vector<std::string>> rows = {{"PREFIX", "RECORDS", "INTEGERS", "SUM"}};
   for (size_t index = 0; const v1::Totals& totals : all_totals) {
     if (arguments.is_json) print_json(totals);
-    rows.push_back({absl::Utf8SafeCEscape(prefixes[index++]), std::to_string(totals.record_count()),
+    rows.push_back({escape_text(prefixes[index++]), std::to_string(totals.record_count()),
                     std::to_string(totals.integer_count()), totals.sum()});
   }
   if (!arguments.is_json) print_table(rows);
@@ -130,7 +129,7 @@ void print_outcome(const v1::CommitResponse& response) {
     fmt::print("committed version {} on {}\n", response.version(),
                response.durability() == v1::DURABILITY_TWO_SITES ? "two sites" : "two disk groups");
     for (const auto& result : response.results()) {
-      fmt::print("{}\t{}\n", absl::Utf8SafeCEscape(result.key()), result.value());
+      fmt::print("{}\t{}\n", escape_text(result.key()), result.value());
     }
   }
 }
@@ -139,7 +138,7 @@ void print_outcome(const v1::CommitResponse& response) {
 std::string format_name_options(const v1::CommitRequest& request) {
   // Control characters are escaped, so that a key cannot drive the terminal.
   const auto quote_for_shell = [](const std::string& text) {
-    const std::string escaped = absl::Utf8SafeCEscape(text);
+    const std::string escaped = escape_text(text);
     if (escaped != text) return "$'" + escaped + "'";
     const auto is_plain = [](char c) { return absl::ascii_isalnum(c) || std::strchr("/._-", c) != nullptr; };
     return std::ranges::all_of(text, is_plain) ? text : "'" + text + "'";

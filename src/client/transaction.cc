@@ -13,6 +13,17 @@ bool is_content_refusal(const Error& error) {
   return error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kPermissionDenied;
 }
 
+// After a conflict, no request starts in the last tenth of the timeout. Its failure would hide the conflicts.
+struct RerunLimit {
+  [[nodiscard]] Result<> check_start(Time start_time) const {
+    if (conflict_count == 0 || start_time < deadline) return {};
+    return make_error(ErrorCode::kAborted, "a condition failed in each of {} attempts", conflict_count);
+  }
+
+  Time deadline;
+  int conflict_count = 0;
+};
+
 // The result of one run of a transaction's function.
 struct Proposal {
   // An error of the function, or one that its reads may have caused. `request` is then not sent.
@@ -25,7 +36,7 @@ struct Proposal {
 };
 
 // Completes the proposal whose request has the name and the attempt. An error is that of a read.
-using Proposer = std::function<void(Proposal, bool is_first_run, CallOptions, Completion<Proposal>)>;
+using Proposer = std::function<void(Proposal, RerunLimit, CallOptions, Completion<Proposal>)>;
 
 class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
  public:
@@ -36,6 +47,7 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
         name_(std::move(name)),
         options_(options),
         deadline_(compute_deadline(client.get_runtime().now(), options_.timeout)),
+        limit_{compute_deadline(client.get_runtime().now(), options_.timeout - options_.timeout / 10)},
         done_(std::move(done)),
         is_id_generated_(name_.id.empty()) {
     if (is_id_generated_) name_.id = client.generate_transaction_id();
@@ -47,7 +59,7 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
     proposal.request.set_transaction_id(name_.id);
     proposal.request.set_outcome_key(name_.outcome_key);
     proposal.request.set_attempt(attempt_);
-    propose_(std::move(proposal), ++run_count_ == 1, get_call_options(),
+    propose_(std::move(proposal), limit_, get_call_options(),
              [self = shared_from_this()](Result<Proposal> completed) {
                if (!completed) return self->fail_read(std::move(completed.error()));
                self->proposal_ = std::move(*completed);
@@ -61,6 +73,13 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
     options.timeout = deadline_ - client_.get_runtime().now();
     if (proposal_.node_affinity) options.node_affinity = proposal_.node_affinity;
     return options;
+  }
+
+  // Ends the transaction, and returns true, if no further request may start after `delay`.
+  bool try_abort(Duration delay = {}) {
+    const Result<> allowed = limit_.check_start(client_.get_runtime().now() + delay);
+    if (!allowed) done_(tl::unexpected(allowed.error()));
+    return !allowed;
   }
 
   // A failed read applies nothing, whatever its code.
@@ -77,6 +96,7 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
       response.set_outcome(v1::OUTCOME_COMMITTED);
       return done_(std::move(response));
     }
+    if (try_abort()) return;
     client_.commit(request, get_call_options(),
                    [self = shared_from_this()](Result<v1::CommitResponse> result) {
                      self->handle_commit_result(std::move(result));
@@ -85,11 +105,16 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
 
   void handle_commit_result(Result<v1::CommitResponse> result) {
     if (!result) {
+      // The first attempt may get the stored failed add of an earlier call. Every later one is new.
+      if (result.error().code == ErrorCode::kInvalidArgument && !is_id_generated_ && attempt_ == 1) {
+        proposal_.request.set_attempt(++attempt_);
+        return commit_attempt();
+      }
       if (is_content_refusal(result.error())) return look_up_earlier_commit(result.error());
       if (is_id_generated_ && is_outcome_unknown(result.error())) {
         result.error().message +=
-            fmt::format("; run the transaction again with the outcome key {} and the id {}",
-                        quote_text(proposal_.request.outcome_key()), name_.id);
+            fmt::format("; run the transaction again with the outcome key \"{}\" and the id {}",
+                        escape_text(proposal_.request.outcome_key()), name_.id);
       }
     } else if (result->outcome() == v1::OUTCOME_CONDITION_FAILED) {
       attempt_ = std::max(attempt_, result->next_attempt());
@@ -105,6 +130,7 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
   // refusal.
   void look_up_earlier_commit(const Error& build_error) {
     if (is_id_generated_) return validate_records(build_error);
+    if (try_abort()) return;
     v1::GetTransactionRequest request;
     request.set_transaction_id(name_.id);
     request.set_outcome_key(name_.outcome_key);
@@ -125,6 +151,7 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
   // (R4).
   void validate_records(const Error& build_error) {
     if (proposal_.validation.conditions().empty()) return done_(tl::unexpected(build_error));
+    if (try_abort()) return;
     client_.commit(proposal_.validation, get_call_options(),
                    [self = shared_from_this(), build_error](const Result<v1::CommitResponse>& result) {
                      if (!result) return self->fail_read(result.error());
@@ -135,11 +162,10 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
 
   void schedule_rerun() {
     Runtime& runtime = client_.get_runtime();
-    const Duration max_delay = 1ms * (1 << std::min(run_count_, 7));
+    const Duration max_delay = 1ms * (1 << std::min(++limit_.conflict_count, 7));
     // A stale copy is no sign of contention.
     const Duration delay(proposal_.may_be_stale ? 0 : runtime.generate_random() % max_delay.count());
-    if (runtime.now() + delay >= deadline_)
-      return done_(make_error(ErrorCode::kAborted, "a condition failed in each of {} attempts", run_count_));
+    if (try_abort(delay)) return;
     runtime.schedule(delay, [self = shared_from_this()] { self->run_function(); });
   }
 
@@ -148,9 +174,9 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
   TransactionName name_;
   const CallOptions options_;
   const Time deadline_;
+  RerunLimit limit_;
   Completion<v1::CommitResponse> done_;
   const bool is_id_generated_;
-  int run_count_ = 0;
   // A node looks for the commits of an older release's helpers only from attempt 1 on.
   uint32_t attempt_ = 1;
   Proposal proposal_;
@@ -188,11 +214,13 @@ void run_transaction(Client& client, TransactionFunction function, TransactionNa
       done(make_error(ErrorCode::kInvalidArgument, "a transaction with an id needs an outcome_key"));
     });
   }
-  auto propose = [&client, function = std::move(function)](Proposal proposal, bool is_first_run,
+  auto propose = [&client, function = std::move(function)](Proposal proposal, RerunLimit limit,
                                                            const CallOptions& remaining,
                                                            Completion<Proposal> finish) {
     // Only the first run reads copies, so their lag delays a transaction once at most.
-    const auto context = std::make_shared<TransactionContext>(client, remaining, is_first_run);
+    const auto context = std::make_shared<TransactionContext>(
+        client, remaining, limit.conflict_count == 0,
+        [&client, limit] { return limit.check_start(client.get_runtime().now()); });
     function(*context,
              [context, proposal = std::move(proposal), finish = std::move(finish)](const Result<>& status) {
                finish(complete_proposal(proposal, *context, status));
@@ -209,8 +237,9 @@ void run_transaction(Client& client, Transaction transaction, CallOptions option
   TransactionName name{transaction.id, transaction.outcome_key};
   if (is_outcome_key_default && !transaction.keys.empty()) name.outcome_key = transaction.keys[0];
   const auto shared = std::make_shared<const Transaction>(std::move(transaction));
-  auto propose = [&client, shared, is_outcome_key_default](
-                     Proposal proposal, bool, const CallOptions& remaining, Completion<Proposal> finish) {
+  auto propose = [&client, shared, is_outcome_key_default](Proposal proposal, RerunLimit,
+                                                           const CallOptions& remaining,
+                                                           Completion<Proposal> finish) {
     proposal.request.set_uses_keyspace_names(is_outcome_key_default);
     v1::GetRequest request;
     request.mutable_keys()->Add(shared->keys.begin(), shared->keys.end());

@@ -129,6 +129,8 @@ void TransactionContext::get(std::vector<std::string> keys, Completion<Records> 
     finish_call(std::move(records), done);
   };
   if (!status_ || request.keys().empty()) return handle_response(v1::GetResponse());
+  if (const Result<> allowed = check_deadline_(); !allowed)
+    return handle_response(tl::unexpected(allowed.error()));
   client_.get(request, make_call_options(request.keys(0)), std::move(handle_response));
 }
 
@@ -154,6 +156,8 @@ void TransactionContext::scan(const v1::ScanRequest& range, Completion<Records> 
 
 void TransactionContext::scan_page(v1::ScanRequest page, size_t limit, std::optional<size_t> range_index,
                                    Completion<Records> done) {
+  if (const Result<> allowed = check_deadline_(); !allowed)
+    return finish_call(tl::unexpected(allowed.error()), std::move(done));
   const CallOptions options = make_call_options(page.prefix());
   client_.scan(page, options,
                [this, self = shared_from_this(), page, limit, range_index,

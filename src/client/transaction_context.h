@@ -20,9 +20,11 @@ class TransactionContext : public std::enable_shared_from_this<TransactionContex
  public:
   using Records = std::vector<v1::Record>;
 
-  // For run_transaction().
-  TransactionContext(Client& client, const CallOptions& options, bool uses_nearest_copy)
+  // For run_transaction(). An error of `check_deadline` fails a read before it is sent.
+  TransactionContext(Client& client, const CallOptions& options, bool uses_nearest_copy,
+                     std::function<Result<>()> check_deadline)
       : client_(client),
+        check_deadline_(std::move(check_deadline)),
         options_(options),
         deadline_(compute_deadline(client.get_runtime().now(), options.timeout)),
         uses_nearest_copy_(uses_nearest_copy) {}
@@ -64,6 +66,7 @@ class TransactionContext : public std::enable_shared_from_this<TransactionContex
   void finish_call(Result<Records> records, Completion<Records> done);
 
   Client& client_;
+  const std::function<Result<>()> check_deadline_;
   CallOptions options_;
   const Time deadline_;
   const bool uses_nearest_copy_;

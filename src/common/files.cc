@@ -8,6 +8,7 @@
 
 #include <array>
 #include <cerrno>
+#include <fstream>
 #include <system_error>
 
 #include "common/token.h"
@@ -103,11 +104,16 @@ Result<> create_file_atomically(const std::filesystem::path& path, std::string_v
   });
 }
 
-Result<> append_to_file(const std::filesystem::path& path, std::string_view contents) {
+Result<> append_lines_to_file(const std::filesystem::path& path, std::string_view lines) {
   const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
   if (descriptor < 0) return make_file_error("open", path);
   const absl::Cleanup close_file = [&] { close(descriptor); };
-  return write_contents(descriptor, path, contents);
+  char last_byte = '\n';
+  if (const off_t size = lseek(descriptor, 0, SEEK_END); size > 0)
+    std::ifstream(path).seekg(size - 1).get(last_byte);
+  return write_contents(descriptor, path, last_byte == '\n' ? "" : "\n").and_then([&] {
+    return write_contents(descriptor, path, lines);
+  });
 }
 
 Result<std::shared_ptr<void>> lock_directory(const std::filesystem::path& path) {

@@ -17,10 +17,11 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_byte
 Result<std::string> read_descriptor(int descriptor, const std::filesystem::path& path, size_t max_bytes);
 // Replaces `path` durably with a file of mode 0600. A crash leaves the old or the new contents.
 Result<> write_file_atomically(const std::filesystem::path& path, std::string_view contents);
-// Creates `path` with mode 0600 if it does not exist. It does not sync.
-Result<> append_to_file(const std::filesystem::path& path, std::string_view contents);
 // The same, but fails with kAlreadyExists, and changes nothing, if `path` exists.
 Result<> create_file_atomically(const std::filesystem::path& path, std::string_view contents);
+// Creates `path` with mode 0600 if it does not exist. It first ends a line that a failed append or a crash
+// has left incomplete. It does not sync.
+Result<> append_lines_to_file(const std::filesystem::path& path, std::string_view lines);
 // Makes the creation or renaming of `path` durable.
 Result<> sync_parent_directory(const std::filesystem::path& path);
 // Creates a directory of mode 0700 whose parent exists. Fails with kAlreadyExists if `path` exists.

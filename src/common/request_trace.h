@@ -40,6 +40,9 @@ struct RequestTrace {
   size_t body_bytes = 0;
   bool has_outcome = false;
   bool has_failed_condition = false;
+  // A write of this request has committed or has no result, so a later refusal must not say that the request
+  // applied nothing (L5). make_reply_error() applies that rule.
+  bool may_have_applied = false;
 
   // The ends of the stages that the request has passed.
   Time arrival_time{};

@@ -31,11 +31,20 @@ Result<int64_t> parse_integer(std::string_view text) {
                     quote_text(text));
 }
 
+std::string escape_text(std::string_view text) {
+  if (!is_valid_utf8(text)) return absl::CEscape({text.data(), text.size()});
+  std::string escaped = absl::Utf8SafeCEscape({text.data(), text.size()});
+  // U+0080 to U+009F are the byte 0xc2 and a byte below 0xa0.
+  for (size_t index = 0; (index = escaped.find('\xc2', index)) != std::string::npos; ++index) {
+    if (static_cast<uint8_t>(escaped[index + 1]) < 0xa0)
+      escaped.replace(index, 2, absl::CEscape(escaped.substr(index, 2)));
+  }
+  return escaped;
+}
+
 std::string quote_text(std::string_view text) {
   constexpr size_t kMaxBytes = 100;
-  const std::string shown(text.substr(0, kMaxBytes));
-  return fmt::format("\"{}\"{}",
-                     is_valid_utf8(shown) ? absl::Utf8SafeCHexEscape(shown) : absl::CHexEscape(shown),
+  return fmt::format("\"{}\"{}", escape_text(text.substr(0, kMaxBytes)),
                      text.size() > kMaxBytes ? "..." : "");
 }
 

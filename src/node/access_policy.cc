@@ -47,6 +47,7 @@ constexpr auto kAccessRules = std::to_array<AccessRule>({
     {"ListEvents", kReaders | kMonitor},
     {kMetricsPath, kReaders | kMonitor},
     {"AuditTransfer", kReaders | kBackup, Prefixes::kAllowed},
+    {kUndoOperation, kWriters},
     {"ListRestores", kReaders | kBackup},
     {"ReportBackup", kAdmins | kBackup},
     {"GetConfiguration", kAdmins | kBackup},

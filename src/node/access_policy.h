@@ -10,6 +10,7 @@ namespace twinstore {
 
 // The operation of a Commit that has mutations.
 inline constexpr std::string_view kWriteOperation = "a Commit with mutations";
+inline constexpr std::string_view kUndoOperation = "a Commit with undoVersion";
 inline constexpr std::string_view kMetricsPath = "/metrics";
 
 // Fails with kPermissionDenied unless the role and the kind of `credential` allow `operation`: a method's

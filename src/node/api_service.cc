@@ -391,16 +391,17 @@ Completion<Response> ApiService::make_logged_completion(RpcCall& call) {
     LoggedRead read = std::move(*call->logged_read);
     if (result) add_disclosed_keys(*result, read);
     if (!result || read.is_blind_write()) {
-      if (result || is_outcome_unknown(result.error())) read_log_.add_change(*call->trace, std::move(read));
+      if (result || is_outcome_unknown(make_reply_error(*call->trace, result.error())))
+        read_log_.add_change(*call->trace, std::move(read));
       return call->make_completion<Response>()(std::move(result));
     }
     call->trace->result_time = runtime_.get_task_time();
     if (const Result<> reserved = call->reserve_reply(result->ByteSizeLong()); !reserved)
       return call->send_error(reserved.error());
     read_log_.add_entry(*call->trace, std::move(read), call->context.deadline,
-                        [call, result = std::move(result)](Result<> logged) mutable {
+                        [call, result = std::move(result)](const Result<>& logged) mutable {
                           if (logged) return call->make_completion<Response>()(std::move(result));
-                          if (call->has_effects) logged.error().code = ErrorCode::kUnknown;
+                          call->trace->may_have_applied |= call->has_effects;
                           call->send_error(logged.error());
                         });
   };
@@ -463,6 +464,10 @@ Result<> ApiService::handle_commit(RpcCall& call, RpcCall::Message& message) {
     if (auto allowed = check_access(*call.credential, "a Commit with a restore's transactionId"); !allowed)
       return allowed;
   }
+  // The field writes a cell that every undo in the keyspace shares.
+  if (request.undo_version() != 0) {
+    if (auto allowed = check_access(*call.credential, kUndoOperation); !allowed) return allowed;
+  }
   if (auto allowed = check_scope(*call.credential, request); !allowed) return allowed;
   monitor_.record_keys(request, *call.trace);
   call.has_effects = true;
@@ -518,7 +523,10 @@ Result<> ApiService::handle_get_transaction(RpcCall& call, RpcCall::Message& mes
     call.has_effects = true;
   }
   call.start_work(1, lifetime_.bind([this, &call, &request] {
-    backend_.get_transaction(call.context, std::move(request), make_outcome_completion(call));
+    const bool may_read_keyspace =
+        is_key_readable(*call.credential, std::string(get_keyspace_name(request.key())) + '/');
+    backend_.get_transaction(call.context, std::move(request), may_read_keyspace,
+                             make_outcome_completion(call));
   }));
   return {};
 }

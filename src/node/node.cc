@@ -156,10 +156,10 @@ void Node::scan(RequestContext context, v1::ScanRequest request, Completion<v1::
   });
 }
 
-void Node::get_transaction(RequestContext context, v1::GetTransactionRequest request,
+void Node::get_transaction(RequestContext context, v1::GetTransactionRequest request, bool may_read_keyspace,
                            Completion<v1::CommitResponse> done) {
   schedule_deadline_tick(context);
-  look_up_transaction(outcomes_, context, std::move(request), std::move(done));
+  look_up_transaction(outcomes_, context, std::move(request), may_read_keyspace, std::move(done));
 }
 
 void Node::read_changes(RequestContext context, v1::ReadChangesRequest request,

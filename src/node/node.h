@@ -79,7 +79,7 @@ class Node final : public PeerHandler, private RecordBackend {
   void commit(RequestContext context, v1::CommitRequest request,
               Completion<v1::CommitResponse> done) override;
   void scan(RequestContext context, v1::ScanRequest request, Completion<v1::ScanResponse> done) override;
-  void get_transaction(RequestContext context, v1::GetTransactionRequest request,
+  void get_transaction(RequestContext context, v1::GetTransactionRequest request, bool may_read_keyspace,
                        Completion<v1::CommitResponse> done) override;
   void read_changes(RequestContext context, v1::ReadChangesRequest request,
                     Completion<v1::ReadChangesResponse> done) override;

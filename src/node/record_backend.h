@@ -40,8 +40,9 @@ class RecordBackend {
   // Validates `request` itself.
   virtual void read_changes(RequestContext context, v1::ReadChangesRequest request,
                             Completion<v1::ReadChangesResponse> done) = 0;
+  // `may_read_keyspace` says whether the caller may read the whole keyspace of the request's `key`.
   virtual void get_transaction(RequestContext context, v1::GetTransactionRequest request,
-                               Completion<v1::CommitResponse> done) = 0;
+                               bool may_read_keyspace, Completion<v1::CommitResponse> done) = 0;
   virtual void put_outcomes(RequestContext context, const v1::PutOutcomesRequest& request,
                             Completion<v1::PutOutcomesResponse> done) = 0;
 };

@@ -24,6 +24,11 @@ std::shared_ptr<protobuf::Message> create_message(const protobuf::Descriptor* ty
 
 }  // namespace
 
+Error make_reply_error(const RequestTrace& request, const Error& error) {
+  if (!request.may_have_applied || is_outcome_unknown(error)) return error;
+  return {ErrorCode::kUnknown, error.message + "; resend the same request"};
+}
+
 void RpcCall::decode_request(std::string body, std::function<void(Message&)> done) {
   body_bytes_ = body.size();
   if (const Result<> reserved = memory_.try_resize(kRequestCopyCount * body_bytes_); !reserved)
@@ -72,9 +77,10 @@ Result<> RpcCall::reserve_reply(size_t size) {
 }
 
 void RpcCall::send_error(const Error& error) {
-  if (ticket) ticket->record_reply(&error);
+  const Error reply = make_reply_error(*trace, error);
+  if (ticket) ticket->record_reply(&reply);
   memory_.resize(0);
-  send_response(make_error_response(error));
+  send_response(make_error_response(reply));
 }
 
 void RpcCall::send_message(std::shared_ptr<Message> message) {

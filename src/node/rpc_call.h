@@ -12,6 +12,10 @@
 
 namespace twinstore {
 
+// The error to send for `request`, whose last step failed with `error`. Its code decides on the header
+// Twinstore-Not-Applied.
+Error make_reply_error(const RequestTrace& request, const Error& error);
+
 // One authenticated RPC, from its headers until its response has been sent. It reserves memory before it
 // decodes or encodes a message, and converts large ones on a worker thread. Create it with make_shared.
 class RpcCall : public std::enable_shared_from_this<RpcCall> {

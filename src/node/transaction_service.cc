@@ -50,6 +50,13 @@ void report_verdict(const OutcomeBackend& backend, RequestContext context, Verdi
                      });
 }
 
+// Whether a split since `split_revision` may have moved some keys of the refused request to another volume.
+bool is_refused_after_split(const ClusterMap& map, Revision split_revision,
+                            const Result<v1::CommitResponse>& result) {
+  return !result && result.error().code == ErrorCode::kUnavailable &&
+         split_revision != map.get_splits().get_revision();
+}
+
 // The cells of some names, and their verdict without the old outcomes.
 struct NameReading {
   Verdict verdict;
@@ -145,16 +152,14 @@ class CommitCall : public std::enable_shared_from_this<CommitCall> {
     backend_.commit(context_, request_, options_,
                     [self = shared_from_this()](Result<v1::CommitResponse> result, bool is_stored) {
                       if (!is_stored) return self->handle_result(std::move(result));
-                      self->may_have_committed_ |= result->outcome() == v1::OUTCOME_COMMITTED;
+                      // That commit may be of another send of this request.
+                      if (result->outcome() == v1::OUTCOME_COMMITTED) record_possible_write(self->context_);
                       self->read_outcomes();
                     });
   }
 
   void handle_result(Result<v1::CommitResponse> result) {
-    // Nothing was applied, perhaps because a split has moved some keys to another volume.
-    if (!result && result.error().code == ErrorCode::kUnavailable &&
-        split_revision_ != backend_.map.get_splits().get_revision())
-      return run_request();
+    if (is_refused_after_split(backend_.map, split_revision_, result)) return run_request();
     if (result || result.error().code != ErrorCode::kFailedPrecondition) return done_(std::move(result));
     // A restore's refusal can arrive before the vote that has a stored outcome.
     permission_ = tl::unexpected(result.error());
@@ -188,18 +193,12 @@ class CommitCall : public std::enable_shared_from_this<CommitCall> {
   void apply_verdict(Verdict verdict) {
     if (verdict.state == NameState::kFree)
       return permission_ ? run_request() : report_error(permission_.error());
-    const bool is_own_commit = verdict.has_commit() && verdict.answer;
-    report_verdict(backend_, context_, std::move(verdict),
-                   [self = shared_from_this(), is_own_commit](Result<v1::CommitResponse> response) {
-                     !response&& is_own_commit ? self->report_error(response.error())
-                                               : self->done_(std::move(response));
-                   });
+    // A failed attempt, or a commit that is not this request's, is the answer to every send of it.
+    if (verdict.state == NameState::kFailed || !verdict.answer) record_possible_write(context_, false);
+    report_verdict(backend_, context_, std::move(verdict), done_);
   }
 
-  void report_error(Error error) const {
-    if (may_have_committed_) error = {ErrorCode::kUnknown, error.message + "; resend the same request"};
-    done_(tl::unexpected(std::move(error)));
-  }
+  void report_error(Error error) const { done_(tl::unexpected(std::move(error))); }
 
   const OutcomeBackend& backend_;
   const RequestContext context_;
@@ -210,15 +209,17 @@ class CommitCall : public std::enable_shared_from_this<CommitCall> {
   int pass_count_ = 0;
   // When the request last ran.
   Revision split_revision_ = 0;
-  // An owner has a commit, which may be of this call, so "nothing applied" cannot be promised.
-  bool may_have_committed_ = false;
 };
 
 class LookupCall : public std::enable_shared_from_this<LookupCall> {
  public:
   LookupCall(const OutcomeBackend& backend, RequestContext context, v1::GetTransactionRequest request,
-             Completion<v1::CommitResponse> done)
-      : backend_(backend), context_(context), request_(std::move(request)), done_(std::move(done)) {}
+             bool may_read_keyspace, Completion<v1::CommitResponse> done)
+      : backend_(backend),
+        context_(context),
+        request_(std::move(request)),
+        may_read_keyspace_(may_read_keyspace),
+        done_(std::move(done)) {}
 
   void start() {
     if (++pass_count_ > kMaxPassCount) return done_(tl::unexpected(make_cell_conflict_error()));
@@ -274,8 +275,11 @@ class LookupCall : public std::enable_shared_from_this<LookupCall> {
     v1::CommitRequest write;
     add_cell_write(make_name_cell(request_.transaction_id(), get_key()), cell_.version, outcome, write);
     backend_.commit(context_, write, {},
-                    [self = shared_from_this(), aborted = outcome.response()](
+                    [self = shared_from_this(), aborted = outcome.response(),
+                     split_revision = backend_.map.get_splits().get_revision()](
                         const Result<v1::CommitResponse>& result, bool) {
+                      if (is_refused_after_split(self->backend_.map, split_revision, result))
+                        return self->start();
                       if (!result) return self->done_(result);
                       result->outcome() == v1::OUTCOME_COMMITTED ? self->done_(aborted) : self->start();
                     });
@@ -316,9 +320,10 @@ class LookupCall : public std::enable_shared_from_this<LookupCall> {
   }
 
   void choose_candidate() {
-    // The caller cannot have sent a transaction under a name that it may not write.
-    if (!candidates_.empty() || (!has_old_verdict_ && !may_write_prefix(context_, get_keyspace_key())))
-      verdict_ = {};
+    // The keyspace's transaction has not mutated the key. A writer cannot have sent it under a name that it
+    // may not write, and a reader must not learn of it.
+    const bool may_use_name = may_read_keyspace_ && may_write_prefix(context_, get_keyspace_key());
+    if (!candidates_.empty() || (!has_old_verdict_ && !may_use_name)) verdict_ = {};
     for (auto& [name, candidate] : candidates_)
       verdict_ = choose_verdict(std::move(verdict_), std::move(candidate));
     if (verdict_.has_commit() && !candidates_.empty() &&
@@ -335,7 +340,7 @@ class LookupCall : public std::enable_shared_from_this<LookupCall> {
     by_name.set_outcome_key(verdict_.answer->names(0));
     if (backend_.map.find_keyspace(get_keyspace_name(by_name.outcome_key())) == nullptr)
       return report_answer();
-    look_up_transaction(backend_, context_, std::move(by_name), done_);
+    look_up_transaction(backend_, context_, std::move(by_name), may_read_keyspace_, done_);
   }
 
   void report_answer() { report_verdict(backend_, context_, std::move(verdict_), done_); }
@@ -343,6 +348,7 @@ class LookupCall : public std::enable_shared_from_this<LookupCall> {
   const OutcomeBackend& backend_;
   const RequestContext context_;
   const v1::GetTransactionRequest request_;
+  const bool may_read_keyspace_;
   const Completion<v1::CommitResponse> done_;
   // The cell of the outcome key, or of the mutated key's keyspace, and the verdict so far.
   OutcomeCell cell_;
@@ -364,8 +370,10 @@ void commit_transaction(const OutcomeBackend& backend, RequestContext context, v
 }
 
 void look_up_transaction(const OutcomeBackend& backend, RequestContext context,
-                         v1::GetTransactionRequest request, Completion<v1::CommitResponse> done) {
-  std::make_shared<LookupCall>(backend, context, std::move(request), std::move(done))->start();
+                         v1::GetTransactionRequest request, bool may_read_keyspace,
+                         Completion<v1::CommitResponse> done) {
+  std::make_shared<LookupCall>(backend, context, std::move(request), may_read_keyspace, std::move(done))
+      ->start();
 }
 
 }  // namespace twinstore

@@ -11,7 +11,9 @@ namespace twinstore {
 void commit_transaction(const OutcomeBackend& backend, RequestContext context, v1::CommitRequest request,
                         Result<> permission, Completion<v1::CommitResponse> done);
 
+// `may_read_keyspace` is as in RecordBackend::get_transaction().
 void look_up_transaction(const OutcomeBackend& backend, RequestContext context,
-                         v1::GetTransactionRequest request, Completion<v1::CommitResponse> done);
+                         v1::GetTransactionRequest request, bool may_read_keyspace,
+                         Completion<v1::CommitResponse> done);
 
 }  // namespace twinstore

@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "common/connect_protocol.h"
 #include "transaction/author.h"
 #include "transaction/lock_message.h"
 
@@ -15,6 +16,10 @@ void trace_lock_timing(const RequestContext& request, const wire::LockTiming& ti
 }
 
 }  // namespace
+
+void record_possible_write(const RequestContext& request, bool may_have_applied) {
+  if (request.trace != nullptr) request.trace->may_have_applied = may_have_applied;
+}
 
 void CommitRouter::commit(RequestContext request, const v1::CommitRequest& body, const CommitOptions& options,
                           CommitCompletion done) {
@@ -35,7 +40,7 @@ void CommitRouter::commit(RequestContext request, const v1::CommitRequest& body,
 void CommitRouter::start_direct_call(PendingCommit commit) {
   direct_sender_.send_commit(++next_call_id_, commit.request, commit.plan,
                              [this, commit](wire::CommitResult result, bool is_unknown) mutable {
-                               commit.has_unknown_call = is_unknown;
+                               if (is_unknown) record_possible_write(commit.request);
                                result.kind_case() == wire::CommitResult::KIND_NOT_SET
                                    ? start_call(std::move(commit))
                                    : finish_call(commit, result);
@@ -78,7 +83,7 @@ Result<VolumeId> CommitRouter::choose_log() {
 void CommitRouter::start_call(PendingCommit commit) {
   const VolumeId partner_log = partner_.find_partner_log(*commit.plan, commit.request.priority);
   const Result<VolumeId> log = partner_log != 0 ? partner_log : choose_log();
-  if (!log) return fail_commit(commit, log.error());
+  if (!log) return commit.done(tl::unexpected(log.error()), false);
   commit.log = *log;
   commit.tenure = get_tenure(context_.map, *log);
   commit.forwarded.reset();
@@ -135,6 +140,7 @@ void CommitRouter::finish_observed_calls() {
     }
     if (const auto call = calls_.extract(result.call_id())) {
       trace_lock_timing(call.mapped().request, result.lock_timing());
+      record_possible_write(call.mapped().request);
       call.mapped().done(std::move(*result.mutable_response()), false);
     }
     return true;
@@ -176,8 +182,11 @@ void CommitRouter::finish_call(PendingCommit& commit, wire::CommitResult& result
   if (result.has_lock_timing()) trace_lock_timing(commit.request, result.lock_timing());
   // This node's next transaction may follow before any heartbeat from the node that chose the version.
   clock_.observe(result.response().version());
+  if (result.response().outcome() == v1::OUTCOME_COMMITTED) record_possible_write(commit.request);
   if (result.has_response()) return commit.done(std::move(*result.mutable_response()), false);
   if (result.has_outcome()) {
+    // A stored failed add has ended the attempt, and with it every earlier send.
+    if (!result.outcome().error().empty()) record_possible_write(commit.request, false);
     return reads_.report_outcome(commit.request, std::move(*result.mutable_outcome()),
                                  [done = std::move(commit.done)](Result<v1::CommitResponse> response) {
                                    done(std::move(response), false);
@@ -188,17 +197,10 @@ void CommitRouter::finish_call(PendingCommit& commit, wire::CommitResult& result
     response.set_outcome(result.earlier_outcome());
     return commit.done(std::move(response), true);
   }
-  fail_commit(commit, {static_cast<ErrorCode>(result.failure().code()), result.failure().message(),
-                       result.failure().retry_after_ms()});
-}
-
-void CommitRouter::fail_commit(const PendingCommit& commit, Error error) {
-  const bool is_refusal = error.code == ErrorCode::kUnavailable ||
-                          error.code == ErrorCode::kResourceExhausted ||
-                          error.code == ErrorCode::kFailedPrecondition;
-  if (commit.has_unknown_call && is_refusal)
-    error = {ErrorCode::kUnknown, error.message + "; resend the same request"};
-  commit.done(tl::unexpected(std::move(error)), false);
+  const Error error{static_cast<ErrorCode>(result.failure().code()), result.failure().message(),
+                    result.failure().retry_after_ms()};
+  if (is_outcome_unknown(error)) record_possible_write(commit.request);
+  commit.done(tl::unexpected(error), false);
 }
 
 void CommitRouter::tick(Time now) {
@@ -226,7 +228,7 @@ void CommitRouter::tick(Time now) {
       continue;
     }
     TWINSTORE_PROBE("router.resend_commit");
-    commit.has_unknown_call = true;
+    record_possible_write(commit.request);
     start_call(std::move(commit));
   }
 }

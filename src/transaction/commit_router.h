@@ -14,6 +14,9 @@ namespace twinstore {
 // With `is_stored`, the request did not run because of a stored outcome, and `result` has only its kind.
 using CommitCompletion = std::function<void(Result<v1::CommitResponse> result, bool is_stored)>;
 
+// Sets RequestTrace::may_have_applied.
+void record_possible_write(const RequestContext& request, bool may_have_applied = true);
+
 // Takes a node's client commits to a commit log: its partner's if that saves a link round trip, otherwise its
 // own, or another node's while it has none (L14). When that log changes owner it resends them, which their
 // transaction ids make safe.
@@ -30,7 +33,8 @@ class CommitRouter {
         find_coordinator_(std::move(find_coordinator)),
         next_call_id_(context.runtime.generate_random()) {}
 
-  // `done` runs by the deadline, possibly inline.
+  // `done` runs by the deadline, possibly inline. A refusal is that of the last send only, and
+  // RequestTrace::may_have_applied tells of the earlier ones.
   void commit(RequestContext request, const v1::CommitRequest& body, const CommitOptions& options,
               CommitCompletion done);
   void handle_result(wire::CommitResult& result);
@@ -46,8 +50,6 @@ class CommitRouter {
     RequestContext request;
     SharedPlan plan;
     CommitCompletion done;
-    // An earlier call ended without a result, so "nothing applied" cannot be promised (L5).
-    bool has_unknown_call = false;
     VolumeId log = 0;
     Tenure tenure{};
     // Empty if this node coordinates.
@@ -67,7 +69,6 @@ class CommitRouter {
   void begin_attempt(uint64_t call_id, PendingCommit& commit);
   void finish_observed_calls();
   void forward_commit(uint64_t call_id, PendingCommit& commit, bool is_probe);
-  static void fail_commit(const PendingCommit& commit, Error error);
 
   const NodeContext& context_;
   HybridClock& clock_;

@@ -379,10 +379,11 @@ TEST_F(ClientTest, UnknownOutcomeOfATransactionNamesItsGeneratedId) {
     return {};
   };
   Result<v1::CommitResponse> result;
-  run_transaction(*client, {"", {"north/key"}, build_mutations}, {}, store_result(result));
+  const std::string key = "north/" + std::string(1000, 'k');
+  run_transaction(*client, {"", {key}, build_mutations}, {}, store_result(result));
   runtime.advance_time(4s);
   ASSERT_FALSE(result);
-  EXPECT_THAT(result.error().message, testing::EndsWith("key \"north/key\" and the id " + generated_id));
+  EXPECT_THAT(result.error().message, testing::EndsWith("key \"" + key + "\" and the id " + generated_id));
 }
 
 TEST_F(ClientTest, RefusedConnectionsApplyNothing) {

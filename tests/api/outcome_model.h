@@ -17,6 +17,7 @@
 #include "controller/restore_changes.h"
 #include "node/outcome_writer.h"
 #include "node/request_validation.h"
+#include "node/rpc_call.h"
 #include "node/transaction_service.h"
 #include "transaction/record_cell.h"
 #include "transaction/record_operation.h"
@@ -216,15 +217,17 @@ class OutcomeModel {
   static Reply run_call(const Token& token, const auto& start_call) {
     const google::protobuf::RepeatedPtrField<std::string> prefixes(token.begin(), token.end());
     Reply result = make_error(ErrorCode::kInternal, "no reply");
-    start_call(RequestContext{.write_prefixes = &prefixes}, [&](Reply reply) { result = std::move(reply); });
-    return result;
+    RequestTrace trace;
+    start_call(RequestContext{.write_prefixes = &prefixes, .trace = &trace},
+               [&](Reply reply) { result = std::move(reply); });
+    return result.map_error([&](const Error& error) { return make_reply_error(trace, error); });
   }
 
   Reply look_up(const std::string& transaction_id, v1::GetTransactionRequest request, const Token& token) {
     request.set_transaction_id(transaction_id);
     if (const Result<> valid = validate_request(request, map_); !valid) return tl::unexpected(valid.error());
     return run_call(token, [&](RequestContext context, auto done) {
-      look_up_transaction(backend_, context, request, done);
+      look_up_transaction(backend_, context, request, true, done);
     });
   }
 

@@ -14,7 +14,7 @@ using testing::HasSubstr;
 class ReadLogSearchTest : public testing::Test {
  protected:
   void append_text(const std::string& text, const std::string& suffix = "") {
-    ASSERT_TRUE(append_to_file(path.string() + suffix, text));
+    ASSERT_TRUE(append_lines_to_file(path.string() + suffix, text));
   }
 
   // Calls `between_pages` before each page but the first.
@@ -61,6 +61,15 @@ TEST_F(ReadLogSearchTest, FindsEachKindAndReportsWhatItCannotRead) {
                                     "unknown KIND_UNKNOWN_CHANGE 0"));
   EXPECT_THAT(found.warnings(),
               testing::UnorderedElementsAre(HasSubstr("is damaged"), HasSubstr("decompress")));
+}
+
+TEST_F(ReadLogSearchTest, IncompleteLineDoesNotHideTheNext) {
+  append_text(R"({"token":"torn","keys":["nor)");
+  append_text(R"({"token":"next","keys":["north/k"]})"
+              "\n");
+  const v1::SearchReadLogResponse found = search_key();
+  ASSERT_EQ(found.accesses_size(), 1);
+  EXPECT_EQ(found.accesses(0).token_name(), "next");
 }
 
 TEST_F(ReadLogSearchTest, RotationDuringASearchSkipsAndRepeatsNothing) {

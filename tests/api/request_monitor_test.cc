@@ -111,7 +111,7 @@ TEST_F(RequestMonitorTest, NodesAreSummedAndATokenSeesOnlyItsKeys) {
   merge_load_profiles(response);
   EXPECT_FALSE(response.nodes(0).has_load());
   EXPECT_EQ(response.load().conflicts_per_second(), 6);
-  EXPECT_EQ(response.load().offices(0).office(), R"("\xff")");
+  EXPECT_EQ(response.load().offices(0).office(), R"("\377")");
   EXPECT_EQ(response.load().contended_keys(0).conflicts_per_second(), 4);
   const auto list_keys = [&](wire::Role role, const std::string& prefix) {
     Credential credential;

@@ -76,6 +76,8 @@ class RoleTest(MaintenanceTestCase):
         calls["ReadChanges"] = (paths["ReadChanges"], {"prefix": "north/own/"})
         mutation = {"key": "north/own/a", "put": {"text": "a"}}
         calls[WRITE] = (paths["Commit"], {"transactionId": "write", "mutations": [mutation]})
+        undo_fields = {"transactionId": "undo", "outcomeKey": mutation["key"], "undoVersion": str(2**62)}
+        calls["Commit with undoVersion"] = (paths["Commit"], {"mutations": [mutation]} | undo_fields)
         for name in ("GetConfiguration", "PollBaseTask", "PollRestoreTask"):
             calls[name] = (f"/twinstore.wire.BackupService/{name}", {})
         calls["/metrics"] = ("/metrics", None)
@@ -93,6 +95,23 @@ class RoleTest(MaintenanceTestCase):
         for role in ("monitor", "backup"):
             refusal = self.run_command(f"token create limited --role {role} --prefix north/", exit_code=1)
             self.assertIn("cannot have prefixes", refusal)
+
+    def test_lookup_by_key_finds_only_transactions_that_the_token_may_read(self) -> None:
+        request = {"transactionId": "suspension", "mutations": [{"key": KEY, "put": {"text": "suspended"}}]}
+        paths = list_method_paths()
+        self.assertEqual(self.send_request(self.config["token"], paths["Commit"], request)[0], HTTPStatus.OK)
+        for index, (options, key, expected) in enumerate(
+            (
+                ("--role reader --prefix north/kiosk/", "north/kiosk/a", "OUTCOME_NOT_FOUND"),
+                ("--role writer --prefix north/kiosk/", "north/kiosk/a", "OUTCOME_NOT_FOUND"),
+                ("--role writer --read-prefix north/kiosk/", "north/kiosk/a", "OUTCOME_NOT_FOUND"),
+                (f"--role reader --prefix {KEY}", KEY, "OUTCOME_COMMITTED"),
+                ("--role reader --prefix north/", "north/kiosk/a", "OUTCOME_COMMITTED"),
+            )
+        ):
+            token = self.create_token(f"lookup-{index}", options)
+            _, reply = self.send_request(token, paths["GetTransaction"], {"transactionId": "suspension", "key": key})
+            self.assertEqual(json.loads(reply)["outcome"], expected, options)
 
     def test_monitor_sees_no_key_and_the_audit_says_what_was_asked(self) -> None:
         prefix = KEY.removesuffix("license")

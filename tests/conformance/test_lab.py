@@ -90,11 +90,14 @@ class ClientsTestCase(LabTestCase):
 
     def run_scenario(self, drivers: list[ClientDriver], scenario: Json) -> None:
         """All clients finish a step before the next one starts, so they share each fault."""
+        drivers = [driver for driver in drivers if driver.name not in scenario.get("except", {})]
         for step in [{"op": "open"}, *scenario["steps"]]:
             if "fault" in step:
                 self.run_lab("fault", *step["fault"].split())
             elif "wait" in step:
                 self.wait_until_healthy()
+            elif "sleep_ms" in step:
+                time.sleep(step["sleep_ms"] / 1000)
             else:
                 list(self.executor.map(self.run_step, drivers, itertools.repeat(step)))
 

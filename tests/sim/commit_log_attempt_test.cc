@@ -1,4 +1,6 @@
 // How attempts end, and what their replies may claim.
+#include <gmock/gmock.h>
+
 #include "tests/sim/commit_log_test.h"
 
 namespace twinstore::sim {
@@ -106,6 +108,25 @@ TEST_F(CommitLogAttempt, L5RefusalOfAResendIsNotReportedAsNotApplied) {
   EXPECT_EQ(response.error().code, ErrorCode::kUnknown) << response.error().message;
   get_network().remove_fault(commits);
   EXPECT_EQ(read_unrecorded_value(kKey).integer(), 5);
+}
+
+// The node resends the abort through another log, which refuses it or fails its condition.
+TEST_F(CommitLogAttempt, L5StoredAbortIsNotReportedAsNotApplied) {
+  const NodeId coordinator = find_coordinator();
+  v1::GetTransactionRequest abort;
+  abort.set_transaction_id("aborted");
+  abort.set_outcome_key(kKey);
+  abort.set_abort_if_absent(true);
+  const FaultId commits = hold_commits(coordinator);
+  const PendingCommit pending = start_single_call(abort, coordinator, 5s);
+  run_for(50ms);
+  drop_messages(Message::kRead);
+  ASSERT_TRUE(fail_owner(get_commit_log(coordinator)));
+  get_network().remove_fault(commits);
+  const auto response = wait_for_commit(pending);
+  ASSERT_FALSE(response);
+  EXPECT_EQ(response.error().code, ErrorCode::kUnknown) << response.error().message;
+  EXPECT_THAT(response.error().message, testing::HasSubstr("did not answer the read"));
 }
 
 TEST_F(CommitLogAttempt, L6DeposedOwnerConfirmsNoCondition) {

@@ -56,10 +56,12 @@ class CommitLogTest : public ScenarioTest {
   }
 
   // One request, without a client's retries. The history does not record it, and a success has no fields.
-  PendingCommit start_single_call(const v1::CommitRequest& request, NodeId node, Duration timeout,
+  template <typename Request>
+  PendingCommit start_single_call(const Request& request, NodeId node, Duration timeout,
                                   std::string priority = "counter") {
     auto pending = std::make_shared<PendingCommit::element_type>();
-    const HttpRequest head{.target = "/twinstore.v1.RecordService/Commit",
+    const char* method = std::is_same_v<Request, v1::CommitRequest> ? "Commit" : "GetTransaction";
+    const HttpRequest head{.target = std::string(kRecordServicePath) + method,
                            .headers = {{"authorization", fmt::format("Bearer {}", kAdminToken)},
                                        {"content-type", "application/proto"},
                                        {"connect-timeout-ms", std::to_string(timeout / 1ms)},

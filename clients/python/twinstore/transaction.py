@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import threading
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
@@ -85,7 +86,7 @@ class Footprint:
 class Transaction:
     """The first read of a key counts for the whole run, and later reads show the run's own writes.
 
-    Nothing is written before the function has returned. Use it only within that function, and on one thread.
+    Nothing is written before the function has returned. Use it only within that function.
     """
 
     def __init__(
@@ -94,19 +95,21 @@ class Transaction:
         self._read = read
         self._footprint = footprint
         self._options = {"nearestCopy": uses_nearest_copy}
+        self._lock = threading.RLock()
 
     @contextlib.contextmanager
     def _track_call(self) -> Iterator[Footprint]:
         footprint = self._footprint
-        if footprint.is_finished:
-            raise TwinstoreError("failed_precondition", "the transaction's function has returned")
-        if footprint.error:
-            raise footprint.error
-        try:
-            yield footprint
-        except Exception as error:
-            footprint.error = error
-            raise
+        with self._lock:
+            if footprint.is_finished:
+                raise TwinstoreError("failed_precondition", "the transaction's function has returned")
+            if footprint.error:
+                raise footprint.error
+            try:
+                yield footprint
+            except Exception as error:
+                footprint.error = error
+                raise
 
     def get(self, key: str) -> Record:
         """An absent record has version 0 and value None."""

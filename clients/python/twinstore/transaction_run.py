@@ -1,11 +1,11 @@
 """Runs a transaction's function until its commit succeeds."""
 
 import inspect
-import itertools
 import random
 import time
 import uuid
 from collections.abc import Callable, Sequence
+from concurrent.futures import CancelledError
 from dataclasses import dataclass, field, replace
 
 from .errors import TwinstoreError, convert_read_error
@@ -24,6 +24,11 @@ from .records import (
     encode_commit_request,
 )
 from .transaction import Footprint, Transaction
+
+# After a conflict, no request starts in this last part of the timeout. Its failure would hide the conflicts.
+RERUN_RESERVE_FRACTION = 0.1
+# A function that raises one of these does not run again. KeyboardInterrupt is no Exception, and passes anyway.
+CANCELLATION_ERRORS = (CancelledError, InterruptedError)
 
 
 def is_content_error(error: Exception) -> bool:
@@ -61,6 +66,8 @@ class TransactionRun:
     ) -> None:
         self._call_method = call_method
         self._deadline = time.monotonic() + timeout
+        self._rerun_deadline = self._deadline - RERUN_RESERVE_FRACTION * timeout
+        self._conflict_count = 0
         self._is_id_generated = not transaction_id
         self._name = TransactionName(transaction_id or uuid.uuid4().hex, outcome_key)
         # A node looks for the commits of an older release's helpers only from attempt 1 on.
@@ -84,7 +91,8 @@ class TransactionRun:
                 check_function_result(proposal.value)
             except Exception as error:
                 proposal.error = error
-            footprint.is_finished = True
+            finally:
+                footprint.is_finished = True
             if footprint.error and not is_content_error(footprint.error):
                 raise footprint.error
             proposal.error = footprint.error or proposal.error
@@ -116,16 +124,17 @@ class TransactionRun:
 
     def _run_attempts(self, propose: Callable[[bool], Proposal]) -> CommitResult:
         try:
-            for run_count in itertools.count(1):
-                proposal = propose(run_count == 1)
+            while True:
+                self._check_rerun_deadline()
+                proposal = propose(self._conflict_count == 0)
+                if isinstance(proposal.error, CANCELLATION_ERRORS):
+                    raise proposal.error
                 if result := self._settle_proposal(proposal):
                     return replace(result, value=proposal.value)
+                self._conflict_count += 1
                 # A stale copy is no sign of contention.
                 if not proposal.footprint.may_be_stale:
-                    time.sleep(random.uniform(0, 0.001 * 2 ** min(run_count, 7)))
-                if time.monotonic() >= self._deadline:
-                    break
-            raise TwinstoreError("aborted", f"a condition failed in each of {run_count} attempts")
+                    time.sleep(random.uniform(0, 0.001 * 2 ** min(self._conflict_count, 7)))
         except TwinstoreError as error:
             if self._name.outcome_key:
                 error.transaction_id, error.outcome_key = self._name.transaction_id, self._name.outcome_key
@@ -155,7 +164,14 @@ class TransactionRun:
         if not mutations:
             return decode_commit_result(self._read("Commit", {"conditions": conditions}))
         request = encode_commit_request(self._name, self._attempt, conditions, mutations) | self._commit_options
-        result = decode_commit_result(self._call("Commit", request))
+        try:
+            result = decode_commit_result(self._call("Commit", request))
+        except TwinstoreError as error:
+            # The first attempt may get the stored failed add of an earlier call. Every later one is new.
+            if error.code != "invalid_argument" or self._is_id_generated or self._attempt > 1:
+                raise
+            self._attempt += 1
+            return self._commit_attempt(conditions, mutations)
         if result.is_aborted:
             raise TwinstoreError(
                 "aborted", f"transaction {self._name.transaction_id!r} was aborted, and can never commit"
@@ -176,7 +192,12 @@ class TransactionRun:
             message = f"transaction {self._name.transaction_id!r} has committed at version {result.version}"
             raise TwinstoreError("already_exists", message)
 
+    def _check_rerun_deadline(self) -> None:
+        if self._conflict_count and time.monotonic() >= self._rerun_deadline:
+            raise TwinstoreError("aborted", f"a condition failed in each of {self._conflict_count} attempts")
+
     def _call(self, method: str, request: JsonObject) -> JsonObject:
+        self._check_rerun_deadline()
         return self._call_method(method, request, self._deadline - time.monotonic())
 
     def _read(self, method: str, request: JsonObject) -> JsonObject:

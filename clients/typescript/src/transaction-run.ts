@@ -22,6 +22,14 @@ type Mutations = MessageInitShape<typeof MutationSchema>[];
 export type MutationBuilder = (records: Record[]) => Mutations | Promise<Mutations>;
 export type TransactionFunction<Value> = (transaction: Transaction) => Value | Promise<Value>;
 
+/** After a conflict, no request starts in this last part of the timeout. Its failure would hide the conflicts. */
+const RERUN_RESERVE_FRACTION = 0.1;
+
+/** Whether an AbortSignal or a cancelled call has ended the function, which must then not run again. */
+function isCancellation(error: unknown): boolean {
+  return error instanceof ConnectError ? error.code === Code.Canceled : error instanceof Error && error.name === "AbortError";
+}
+
 /** Whether a request could not be encoded, or the server refused its content. It applied nothing. */
 function isContentError(error: unknown): boolean {
   // The dispatcher throws only ConnectError, so any other error is the encoder's.
@@ -35,6 +43,8 @@ function throwReadError(error: unknown): never {
 
 export class TransactionRun {
   private readonly deadline: number;
+  private readonly rerunDeadline: number;
+  private conflictCount = 0;
   private readonly name: TransactionName;
   private readonly isIdGenerated: boolean;
   private readonly isKeyDefault: boolean;
@@ -49,6 +59,7 @@ export class TransactionRun {
     { transactionId, outcomeKey }: Partial<TransactionName>,
   ) {
     this.deadline = performance.now() + timeoutMs;
+    this.rerunDeadline = this.deadline - RERUN_RESERVE_FRACTION * timeoutMs;
     this.name = { transactionId: transactionId || randomUUID(), outcomeKey: outcomeKey ?? "" };
     [this.isIdGenerated, this.isKeyDefault] = [!transactionId, !outcomeKey];
   }
@@ -69,6 +80,8 @@ export class TransactionRun {
         if (Array.isArray(value) && value.some((item: { operation?: { case?: string } } | null) => item?.operation?.case)) {
           throw createRefusal("the function returned mutations; call put, add and delete of its argument", Code.InvalidArgument);
         }
+        // The writes that follow such a read would be missing from the commit.
+        if (footprint.pendingReadCount > 0) throw createRefusal("the function returned during one of its reads; await each read", Code.InvalidArgument);
       } catch (error) {
         failure = { error };
       }
@@ -102,7 +115,14 @@ export class TransactionRun {
     });
   }
 
+  private checkRerunDeadline(): void {
+    if (this.conflictCount === 0 || performance.now() < this.rerunDeadline) return;
+    throw createRefusal(`a condition failed in each of ${this.conflictCount} attempts`, Code.Aborted);
+  }
+
+  /** Returns the timeout of a request that starts now. */
   private getRemainingMs(): number {
+    this.checkRerunDeadline();
     return this.deadline - performance.now();
   }
 
@@ -117,13 +137,14 @@ export class TransactionRun {
   /** `runOnce` returns undefined if the function must run again. */
   private runAttempts(runOnce: (footprint: Footprint, isFirstRun: boolean) => Promise<CommitResponse | undefined>): Promise<CommitResponse> {
     const repeatRun = async (): Promise<CommitResponse> => {
-      for (let runCount = 1; ; runCount++) {
+      for (;;) {
         const footprint = new Footprint();
-        const response = await runOnce(footprint, runCount === 1);
+        const response = await runOnce(footprint, this.conflictCount === 0);
         if (response) return response;
+        this.conflictCount++;
         // A stale copy is no sign of contention.
-        if (!footprint.mayBeStale) await sleep(Math.random() * 2 ** Math.min(runCount, 7));
-        if (this.getRemainingMs() <= 0) throw createRefusal(`a condition failed in each of ${runCount} attempts`, Code.Aborted);
+        if (!footprint.mayBeStale) await sleep(Math.random() * 2 ** Math.min(this.conflictCount, 7));
+        this.checkRerunDeadline();
       }
     };
     return nameErrors(this.name, repeatRun());
@@ -134,6 +155,11 @@ export class TransactionRun {
       return await this.commitAttempt(footprint, mutations);
     } catch (error) {
       if (!isContentError(error)) throw error;
+      // The first attempt may get the stored failed add of an earlier call. Every later one is new.
+      if (error instanceof ConnectError && error.code === Code.InvalidArgument && !this.isIdGenerated && this.attempt === 1) {
+        this.attempt++;
+        return await this.commitProposal(footprint, mutations);
+      }
       return await this.validateError(footprint, error);
     }
   }
@@ -155,6 +181,7 @@ export class TransactionRun {
 
   /** The reads may be stale or from different moments, so `error` is thrown only if they hold together. */
   private async validateError(footprint: Footprint, error: unknown): Promise<undefined> {
+    if (isCancellation(error)) throw error;
     if (!this.isIdGenerated) await this.checkUncommitted();
     if (footprint.isLinearizable() || (await this.commitAttempt(footprint, []))) throw error;
     return undefined;

@@ -71,6 +71,7 @@ export class Footprint {
   mayBeStale = false;
   /** The first failed call. It fails the run, even if the function catches it. */
   failure?: { error: unknown };
+  pendingReadCount = 0;
   isFinished = false;
 
   listConditions(): MessageInitShape<typeof ConditionSchema>[] {
@@ -204,7 +205,14 @@ export class Transaction {
 
   private async trackRead(read: () => Promise<Record[]>): Promise<Record[]> {
     this.checkUsable();
-    return await read().catch((error: unknown) => this.failRun(error));
+    this.footprint.pendingReadCount++;
+    try {
+      return await read();
+    } catch (error) {
+      return this.failRun(error);
+    } finally {
+      this.footprint.pendingReadCount--;
+    }
   }
 
   private trackWrite(key: string, buildOperation: () => MessageInitShape<typeof MutationSchema>["operation"]): void {

@@ -258,6 +258,16 @@ void test("an exception ends a transaction only if its records are current", asy
   await assert.rejects(run, { message: "current" });
 });
 
+void test("a function that does not await a read commits nothing", async () => {
+  const key = "north/typescript/unawaited";
+  const result = client.runTransaction((transaction) => {
+    transaction.put(key, 1n);
+    void transaction.get(`${key}/other`);
+  });
+  await assert.rejects(result, /await each read/);
+  assert.equal(await getValue(key), undefined);
+});
+
 void test("a rerun whose function throws reports the earlier commit", async () => {
   const key = "north/typescript/debit";
   const { version } = await client.runTransaction([key], () => makeAddRequest("", key).mutations, "typescript-debit");

@@ -149,11 +149,13 @@ async function serveCommands(runCommand: (command: Command) => Promise<unknown>)
     const command = await readCommand();
     if (command.op === "return") return command.value;
     if (command.op === "raise") throw new FunctionError();
+    if (command.op === "cancel") AbortSignal.abort().throwIfAborted();
     try {
       const reply = await runCommand(command);
       writeReply(reply && !Array.isArray(reply) ? reply : { result: reply });
     } catch (error) {
-      writeReply(error instanceof FunctionError ? { error: "not_found", is_unknown: false } : describeError(ConnectError.from(error)));
+      const code = error instanceof FunctionError ? "not_found" : (error as Error).name === "AbortError" ? "canceled" : undefined;
+      writeReply(code ? { error: code, is_unknown: false } : describeError(ConnectError.from(error)));
     }
   }
 }

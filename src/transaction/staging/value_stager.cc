@@ -185,7 +185,6 @@ void ValueStager::handle_result(uint64_t call_id, Result<v1::CommitResponse> res
                              });
   if (!needs_staging || is_due(call.request, context_.runtime.now()))
     return finish_call(call_id, std::move(result), is_stored);
-  call.has_unknown_commit |= is_unknown;
   call.stage = Stage::kStaging;
   context_.runtime.post(lifetime_.bind([this, call_id] { advance_call(call_id); }));
 }
@@ -202,9 +201,6 @@ void ValueStager::finish_call(uint64_t call_id, Result<v1::CommitResponse> resul
     const auto is_waiting = [](const auto& other) { return other.second.stage == Stage::kWaitingForSpace; };
     if (std::ranges::any_of(calls_, is_waiting)) context_.runtime.post(lifetime_.bind([this] { tick(); }));
   }
-  if (!result && call.has_unknown_commit &&
-      (is_refusal(result.error()) || result.error().code == ErrorCode::kFailedPrecondition))
-    result = make_error(ErrorCode::kUnknown, "{}; resend the same request", result.error().message);
   call.done(std::move(result), is_stored);
 }
 

@@ -44,8 +44,6 @@ class ValueStager {
     std::map<VolumeId, uint32_t> split_counts;
     CommitLogSpace::Charge charge;
     Stage stage = Stage::kWaitingForSpace;
-    // An earlier commit ended without a result, so "nothing applied" cannot be promised (L5).
-    bool has_unknown_commit = false;
   };
 
   [[nodiscard]] bool should_stage(const v1::Mutation& mutation) const;

@@ -118,11 +118,15 @@ def serve_commands(run_command, target: object) -> object:
             return command.get("value")
         if command["op"] == "raise":
             raise LookupError
+        if command["op"] == "cancel":
+            raise InterruptedError
         try:
             reply = run_command(target, command)
             write_reply(reply if isinstance(reply, dict) else {"result": reply})
         except TwinstoreError as error:
             write_reply(describe_error(error))
+        except InterruptedError:
+            write_reply({"error": "canceled", "is_unknown": False})
         except LookupError:
             write_reply({"error": "not_found", "is_unknown": False})
     return None

@@ -89,6 +89,7 @@ final class Dispatcher {
 
   /** Retries until the request's timeout has passed. */
   Transport.Response runCall(Call.Request request) {
+    if (Thread.interrupted()) throw restoreInterrupt();
     var wakeups = new Semaphore(0);
     var call = new Call(this, request, wakeups::release);
     try {

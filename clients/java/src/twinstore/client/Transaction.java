@@ -24,7 +24,7 @@ import twinstore.v1.Value;
 /**
  * What one run of a transaction's function has read and written. The first read of a key counts for the whole run, and
  * later reads show the run's own writes. Nothing is written before the function has returned. Use it only within that
- * function, and on one thread. A failed call fails the run, even if the function catches it.
+ * function. A failed call fails the run, even if the function catches it.
  */
 public final class Transaction {
   /** The version that a transaction sees on a record that it has written itself. */
@@ -44,7 +44,7 @@ public final class Transaction {
   final Map<String, Mutation> writes = new LinkedHashMap<>();
   boolean mayBeStale;
   TwinstoreException error;
-  boolean isFinished;
+  private boolean isFinished;
 
   Transaction(TransactionRun run, boolean usesNearestCopy) {
     this.run = run;
@@ -163,6 +163,11 @@ public final class Transaction {
     });
   }
 
+  /** Waits for a call of another thread, and refuses later ones. */
+  synchronized void finish() {
+    isFinished = true;
+  }
+
   List<Condition> listConditions() {
     List<Condition> conditions = new ArrayList<>();
     reads.forEach(
@@ -180,7 +185,7 @@ public final class Transaction {
     trackCall(() -> writes.put(key, buildMutation.get().setKey(key).build()));
   }
 
-  private <T> T trackCall(Supplier<T> call) {
+  private synchronized<T> T trackCall(Supplier<T> call) {
     if (isFinished) throw new TwinstoreException(Code.FAILED_PRECONDITION, "the transaction's function has returned");
     if (error != null) throw error;
     try {

@@ -2,11 +2,16 @@ package twinstore.client;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import java.io.InterruptedIOException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import twinstore.v1.CommitRequest;
 import twinstore.v1.CommitResponse;
 import twinstore.v1.GetTransactionRequest;
@@ -15,6 +20,11 @@ import twinstore.v1.Outcome;
 
 /** Runs a transaction's function until its commit succeeds. */
 final class TransactionRun {
+  /** After a conflict, no request starts in this last part of the timeout. Its failure would hide the conflicts. */
+  private static final int RERUN_RESERVE_DIVISOR = 10;
+  /** A chain of causes can be a cycle. */
+  private static final int MAX_CAUSE_COUNT = 100;
+
   private final Client client;
   private final long startNanos = System.nanoTime();
   private final Duration timeout;
@@ -24,6 +34,7 @@ final class TransactionRun {
   private String outcomeKey;
   /** A node looks for the commits of an older release's helpers only from attempt 1 on. */
   private int attempt = 1;
+  private int conflictCount;
 
   TransactionRun(Client client, Duration timeout, String transactionId, String outcomeKey) {
     this.client = client;
@@ -40,17 +51,16 @@ final class TransactionRun {
 
   <T, E extends Exception> CommitResult<T> runFunction(TransactionFunction<T, E> function) throws E {
     try {
-      for (int runCount = 1;; runCount++) {
+      while (true) {
         // Only the first run reads copies, so their lag delays a transaction once at most.
-        var transaction = new Transaction(this, runCount == 1);
+        var transaction = new Transaction(this, conflictCount == 0);
         CommitResult<T> result = runOnce(function, transaction);
         if (result != null) return result;
+        conflictCount++;
         // A stale copy is no sign of contention.
         if (!transaction.mayBeStale)
-          Dispatcher.sleep(ThreadLocalRandom.current().nextDouble(1 << Math.min(runCount, 7)));
-        if (getRemainingTime().isNegative()) {
-          throw new TwinstoreException(Code.ABORTED, "a condition failed in each of " + runCount + " attempts");
-        }
+          Dispatcher.sleep(ThreadLocalRandom.current().nextDouble(1 << Math.min(conflictCount, 7)));
+        checkRerunDeadline();
       }
     } catch (TwinstoreException error) {
       throw error.setName(transactionId, outcomeKey);
@@ -64,11 +74,12 @@ final class TransactionRun {
     try {
       value = function.run(transaction);
     } catch (Exception | AssertionError error) {
-      transaction.isFinished = true;
+      transaction.finish();
+      if (isCancellation(error)) throw error;
       if (transaction.error == null && !areReadsValid(transaction)) return null;
       if (transaction.error == null) throw error;
     }
-    transaction.isFinished = true;
+    transaction.finish();
     TwinstoreException error = transaction.error;
     if (error == null) {
       // Every earlier attempt has failed for good, so this one may have another name.
@@ -84,6 +95,15 @@ final class TransactionRun {
     boolean isContentError = error.getCode() == Code.INVALID_ARGUMENT || error.getCode() == Code.PERMISSION_DENIED;
     if (!isContentError || areReadsValid(transaction)) throw error;
     return null;
+  }
+
+  /** Whether an interrupt has ended the function, which must then not run again. */
+  private static boolean isCancellation(Throwable error) {
+    return Stream.iterate(error, Objects::nonNull, Throwable::getCause)
+        .limit(MAX_CAUSE_COUNT)
+        .anyMatch(cause
+            -> cause instanceof InterruptedException || cause instanceof CancellationException
+                || cause instanceof InterruptedIOException && !(cause instanceof SocketTimeoutException));
   }
 
   /** The reads may be stale or from different moments, so an error counts only if they hold together. */
@@ -104,9 +124,13 @@ final class TransactionRun {
     }
     CommitResult<Void> result;
     try {
-      result = client.withTimeout(getRemainingTime()).commit(request.build());
+      result = getRequestClient().commit(request.build());
     } catch (TwinstoreException error) {
-      throw mutations.isEmpty() ? error.convertReadError() : error;
+      if (mutations.isEmpty()) throw error.convertReadError();
+      // The first attempt may get the stored failed add of an earlier call. Every later one is new.
+      if (error.getCode() != Code.INVALID_ARGUMENT || isIdGenerated || attempt > 1) throw error;
+      attempt++;
+      return commitAttempt(transaction, mutations);
     }
     if (result.response().getOutcome() == Outcome.OUTCOME_ABORTED) {
       throw new TwinstoreException(
@@ -136,10 +160,21 @@ final class TransactionRun {
 
   <R> R read(String method, Message request, Parser<R> parser) {
     try {
-      return client.withTimeout(getRemainingTime()).callRecordMethod(method, request, parser);
+      return getRequestClient().callRecordMethod(method, request, parser);
     } catch (TwinstoreException error) {
       throw error.convertReadError();
     }
+  }
+
+  private void checkRerunDeadline() {
+    if (conflictCount > 0 && getRemainingTime().compareTo(timeout.dividedBy(RERUN_RESERVE_DIVISOR)) <= 0)
+      throw new TwinstoreException(Code.ABORTED, "a condition failed in each of " + conflictCount + " attempts");
+  }
+
+  /** Returns the client for a request that starts now. */
+  private Client getRequestClient() {
+    checkRerunDeadline();
+    return client.withTimeout(getRemainingTime());
   }
 
   private Duration getRemainingTime() {

@@ -82,9 +82,9 @@ public final class TwinstoreException extends RuntimeException {
     return reword(code, text);
   }
 
-  /** A failed read applies nothing, whatever its code. */
+  /** A failed read applies nothing, whatever its code. CANCELED stays, because a retry would fail too. */
   TwinstoreException convertReadError() {
-    return isOutcomeUnknown() ? reword(Code.UNAVAILABLE, text) : this;
+    return isOutcomeUnknown() && code != Code.CANCELED ? reword(Code.UNAVAILABLE, text) : this;
   }
 
   /** For a response whose status is not 200. */

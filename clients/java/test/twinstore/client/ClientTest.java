@@ -46,6 +46,7 @@ final class ClientTest {
       checkAssertionOnInconsistentReads(client);
       checkLoneSurrogate(client);
       checkInterrupt(client);
+      checkAddsFromSeveralThreads(client);
       checkSearchAndEarlyClose(client);
       assert client.callAdmin("GetStatus", GetStatusRequest.getDefaultInstance(), GetStatusResponse.parser())
               .getSitesCount()
@@ -129,7 +130,18 @@ final class ClientTest {
   private static void checkInterrupt(Client client) {
     Thread.currentThread().interrupt();
     expectError(Code.CANCELED, () -> client.followChanges("north/java/", "").forEach(page -> {}));
+    expectError(Code.CANCELED, () -> client.runTransaction(transaction -> transaction.get("north/java/interrupted")));
+    expectError(Code.CANCELED, () -> putRecord(client, "north/java/interrupted", new byte[0]));
     assert Thread.interrupted();
+    assert client.get("north/java/interrupted").getVersion() == 0;
+  }
+
+  private static void checkAddsFromSeveralThreads(Client client) {
+    client.runTransaction(transaction -> {
+      IntStream.range(0, 100_000).parallel().forEach(index -> transaction.add("north/java/parallel", 1));
+      return null;
+    });
+    assert client.get("north/java/parallel").getValue().getInteger() == 100_000;
   }
 
   private static void checkSearchAndEarlyClose(Client client) {

@@ -40,11 +40,14 @@ final class LabDriver {
       Command command = ConformanceDriver.readCommand();
       if (command.getText("op").equals("return")) return command.fields().get("value");
       if (command.getText("op").equals("raise")) throw new FunctionException();
+      if (command.getText("op").equals("cancel")) throw new InterruptedException();
       try {
         Object reply = handler.runCommand(command);
         ConformanceDriver.writeReply(reply instanceof Map ? reply : Collections.singletonMap("result", reply));
       } catch (TwinstoreException error) {
         ConformanceDriver.writeReply(ConformanceDriver.describeError(error));
+      } catch (InterruptedException error) {
+        ConformanceDriver.writeReply(Map.of("error", "canceled", "is_unknown", false));
       } catch (FunctionException error) {
         ConformanceDriver.writeReply(Map.of("error", "not_found", "is_unknown", false));
       }
