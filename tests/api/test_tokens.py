@@ -142,9 +142,13 @@ class TokenTest(TokenTestCase):
         self.admin.commit([Put("south/secret", "text")])
         self.admin.commit([Put("south/own/a", 1)], {"south/secret": 0}, transaction_id="conflict")
         self.admin.commit([Add("south/own/n", 1, True), Add("south/sum", 7, True)], transaction_id="sums")
-        self.get_error_code(lambda: self.admin.commit([Add("south/secret", 1)], transaction_id="type-error"))
+        failing_adds = [Add("south/secret", 1), Add("south/own/a", 1)]
+        self.get_error_code(lambda: self.admin.commit(failing_adds, transaction_id="type-error"))
         office = self.create_client("outcomes", "--role reader --prefix south/own/")
-        conflict, sums = (office.get_transaction(name, "south/own/a") for name in ("conflict", "sums"))
+        conflict, sums = (
+            office.get_transaction("conflict", "south/own/a"),
+            office.get_transaction("sums", "south/own/n"),
+        )
         assert conflict is not None and sums is not None
         self.assertEqual((conflict.is_committed, conflict.conflicts, sums.results), (False, [], {"south/own/n": 1}))
         with self.assertRaisesRegex(TwinstoreError, "invalid_argument") as raised:
