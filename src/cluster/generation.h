@@ -9,6 +9,19 @@ namespace twinstore {
 // the epochs in a volume's history span far less.
 inline constexpr uint64_t kMinGenerationGap = uint64_t{1} << 24;
 
+// A generation after the first starts at its number times this.
+inline constexpr Revision kGenerationRevisionFactor = 1'000'000;
+
+// No map of `generation` has a lower revision.
+inline Revision get_first_revision(uint64_t generation) {
+  return generation > 1 ? generation * kGenerationRevisionFactor : 0;
+}
+
+// 0 if no forced recovery has recorded one.
+inline uint64_t get_generation(const wire::ClusterSettings& settings) {
+  return settings.generations().empty() ? 0 : *settings.generations().rbegin();
+}
+
 // Whether a forced recovery followed `epoch`, so that the volume's history may lack its successors.
 inline bool is_of_earlier_generation(const wire::VolumeInfo& volume, Epoch epoch) {
   return epoch + kMinGenerationGap <= volume.config().epoch();

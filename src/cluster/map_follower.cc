@@ -6,6 +6,7 @@
 #include <sstream>
 #include <utility>
 
+#include "cluster/generation.h"
 #include "cluster/map_outline.h"
 #include "cluster/update_codec.h"
 
@@ -20,6 +21,13 @@ constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
 constexpr Duration kRequestDelay = 15ms;
 constexpr Duration kRequestInterval = 100ms;
 constexpr Duration kConflictPeriod = 5s;
+
+std::set<std::string_view> list_fenced_uuids(const wire::MapUpdate& map) {
+  std::set<std::string_view> uuids;
+  for (const wire::DiskInfo& disk : map.disks())
+    uuids.insert(disk.fenced_uuids().begin(), disk.fenced_uuids().end());
+  return uuids;
+}
 
 }  // namespace
 
@@ -48,8 +56,11 @@ MapFollower::MapFollower(Runtime& runtime, Transport& transport, StateFile& stat
     return;
   }
   // In release 0.2.0, nothing follows the first line.
-  if (wire::MapUpdate outline; outline.ParseFromString(state.substr(state.find('\n') + 1)))
+  if (wire::MapUpdate outline; outline.ParseFromString(state.substr(state.find('\n') + 1))) {
+    generation_ = outline.followed_generation();
+    outline.clear_followed_generation();
     set_outline(std::move(outline));
+  }
   if (!features_.require_support(outline_.settings(), "the state file")) return;
   // The topology file lacks the controllers that were added since it was written.
   for (const wire::NodeInfo& controller : outline_.settings().controllers())
@@ -80,6 +91,9 @@ void MapFollower::set_outline(wire::MapUpdate outline) {
 void MapFollower::offer_outline(wire::MapUpdate outline) {
   // A forced recovery may have lost the revision that raised the level.
   if (!features_.require_support(outline.settings(), "the data of a disk")) return;
+  // The disk has epochs that the map's generation cannot follow, as after the deletion of every state file.
+  if (outline.revision() >= map_.get_revision() + kMinGenerationGap)
+    follow_generation(outline.revision() / kGenerationRevisionFactor);
   if (is_outline_unmerged_ && outline.revision() <= outline_.revision()) return;
   if (find_recovery_lacking_outline(map_, outline) == 0) return;
   is_outline_unmerged_ = true;
@@ -126,13 +140,12 @@ void MapFollower::handle_update(PeerId sender, const wire::MapUpdate& update) {
 }
 
 void MapFollower::apply_update(PeerId sender, const wire::MapUpdate& update, const wire::MapUpdate* packed) {
-  if (update.revision() < persisted_revision_) {
+  if (update.revision() < std::max(persisted_revision_, get_first_revision(generation_))) {
     TWINSTORE_PROBE("map.older_refused");
     if (!first_older_offer_time_) first_older_offer_time_ = runtime_.now();
     return;
   }
-  if (const auto hash = find_revision_hash(update, persisted_revision_);
-      persisted_revision_ > 0 && hash && *hash != persisted_hash_) {
+  if (is_fork(update)) {
     TWINSTORE_PROBE("map.fork_refused");
     if (!has_conflict()) {
       spdlog::critical("map revision {} from peer {} is forked from the applied revision {}",
@@ -162,15 +175,44 @@ void MapFollower::apply_update(PeerId sender, const wire::MapUpdate& update, con
   listener_(update);
 }
 
+bool MapFollower::is_fork(const wire::MapUpdate& update) const {
+  if (const auto hash = find_revision_hash(update, persisted_revision_); persisted_revision_ > 0 && hash)
+    return *hash != persisted_hash_;
+  const uint64_t generation = get_generation(outline_.settings());
+  if (generation == 0 || get_generation(update.settings()) <= generation_ ||
+      std::ranges::count(update.settings().generations(), generation) > 0) {
+    return false;
+  }
+  // Neither recovery knew of the other. If each has declared disks lost instead of waiting for them, both may
+  // have served, and the order of the generations does not tell which history the operator wants.
+  const std::set<std::string_view> own_fences = list_fenced_uuids(outline_);
+  const std::set<std::string_view> other_fences = list_fenced_uuids(update);
+  return !std::ranges::includes(own_fences, other_fences) && !std::ranges::includes(other_fences, own_fences);
+}
+
+void MapFollower::follow_generation(uint64_t generation) {
+  if (generation <= generation_) return;
+  generation_ = generation;
+  store_state();
+}
+
 void MapFollower::persist_state(const wire::MapUpdate& update) {
+  generation_ = std::max(generation_, get_generation(map_.get_settings()));
   persisted_revision_ = map_.get_revision();
   persisted_hash_ = map_.get_hash();
   const bool was_outline_unmerged =
       std::exchange(is_outline_unmerged_, find_recovery_lacking_outline(map_, outline_) != 0);
   if (!is_outline_unmerged_ && (was_outline_unmerged || is_outline_outdated(outline_, map_, update)))
     set_outline(make_map_outline(map_));
-  state_file_.store(
-      fmt::format("{} {} {}\n{}", kStateVersion, persisted_revision_, persisted_hash_, serialized_outline_));
+  store_state();
+}
+
+void MapFollower::store_state() {
+  // Concatenated messages parse as one.
+  wire::MapUpdate suffix;
+  suffix.set_followed_generation(generation_);
+  state_file_.store(fmt::format("{} {} {}\n{}{}", kStateVersion, persisted_revision_, persisted_hash_,
+                                serialized_outline_, suffix.SerializeAsString()));
 }
 
 void MapFollower::retain_delta(wire::MapUpdate packed) {
@@ -183,6 +225,7 @@ void MapFollower::retain_delta(wire::MapUpdate packed) {
 }
 
 void MapFollower::handle_request(PeerId sender, const wire::MapRequest& request) {
+  if (is_controller(sender)) follow_generation(request.generation());
   send_updates(sender, request.revision());
 }
 

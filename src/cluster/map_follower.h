@@ -14,8 +14,8 @@
 namespace twinstore {
 
 // Keeps a process's copy of the cluster map current, from controllers or from any peer (C9), and serves
-// updates to peers. It persists the latest revision, hash and outline, and refuses an older or forked map. It
-// passes the addresses in the map to the transport.
+// updates to peers. It persists the latest revision, hash, generation and outline, and refuses an older or
+// forked map. It passes the addresses in the map to the transport.
 class MapFollower {
  public:
   // Runs after each applied update. A complete update may skip revisions.
@@ -28,6 +28,8 @@ class MapFollower {
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   // The highest revision that this process has applied, in this run or an earlier one.
   [[nodiscard]] Revision get_persisted_revision() const { return persisted_revision_; }
+  // The highest generation that this process has applied, promised to a forced recovery, or found on a disk.
+  [[nodiscard]] uint64_t get_followed_generation() const { return generation_; }
   // The settings of the map or, until one is loaded, of the persisted outline. Null without either.
   [[nodiscard]] const wire::ClusterSettings* find_latest_settings() const;
   // The controllers in those settings. Until a map is loaded, also `file_controllers`, which may be more
@@ -57,7 +59,10 @@ class MapFollower {
  private:
   // `packed` is the form in which `update` travels.
   void apply_update(PeerId sender, const wire::MapUpdate& update, const wire::MapUpdate* packed);
+  [[nodiscard]] bool is_fork(const wire::MapUpdate& update) const;
+  void follow_generation(uint64_t generation);
   void persist_state(const wire::MapUpdate& update);
+  void store_state();
   void set_outline(wire::MapUpdate outline);
   void retain_delta(wire::MapUpdate packed);
   void send_request();
@@ -71,6 +76,7 @@ class MapFollower {
 
   Revision persisted_revision_ = 0;
   uint64_t persisted_hash_ = 0;
+  uint64_t generation_ = 0;
   wire::MapUpdate outline_;
   std::string serialized_outline_;
   uint64_t outline_digest_ = 0;

@@ -106,6 +106,7 @@ uint64_t compute_outline_digest(const wire::MapUpdate& outline) {
   *summary.mutable_settings()->mutable_tokens() = outline.settings().tokens();
   *summary.mutable_settings()->mutable_values() = outline.settings().values();
   *summary.mutable_settings()->mutable_restores() = outline.settings().restores();
+  *summary.mutable_settings()->mutable_generations() = outline.settings().generations();
   summary.mutable_settings()->set_feature_level(outline.settings().feature_level());
   for (const wire::DiskInfo& disk : outline.disks()) {
     wire::DiskInfo& row = *summary.add_disks();

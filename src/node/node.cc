@@ -337,6 +337,7 @@ wire::NodeReport Node::make_report() {
   report.set_process_id(leases_.get_process_id());
   report.set_map_revision(get_map().get_revision());
   report.set_persisted_map_revision(map_follower_.get_persisted_revision());
+  report.set_generation(map_follower_.get_followed_generation());
   report.set_has_map_conflict(map_follower_.has_conflict());
   for (const NodeId node : leases_.get_unreachable_nodes()) report.add_unreachable_nodes(node);
   for (const NodeId node : leases_.get_silent_nodes(timing_.suspicion_timeout / 2))

@@ -4,6 +4,7 @@
 
 #include "cluster/disk_history.h"
 #include "cluster/generation.h"
+#include "common/topology.h"
 #include "tests/cluster/cluster_fakes.h"
 
 namespace twinstore {
@@ -43,6 +44,19 @@ TEST(RecoveredMap, SkipsTheRevisionsAndEpochsOfTheLostControllersWhateverTheCloc
     ASSERT_EQ(volume.history_size(), 1);
     EXPECT_TRUE(is_of_earlier_generation(volume, volume.history(0).epoch()));
     EXPECT_TRUE(is_of_earlier_generation(volume, volume.history(0).epoch() + 1000));
+  }
+}
+
+TEST(RecoveredMap, GenerationsOfAllControllersAreAGapApartAndAboveTheKnownOne) {
+  for (const uint64_t known : {1, 100'000, 199'900, 199'999, 1'800'000'000}) {
+    Revision previous = get_first_revision(known);
+    for (PeerId controller = kFirstControllerId; controller <= kLastControllerId; ++controller) {
+      const uint64_t generation = choose_generation(controller, known, 0);
+      EXPECT_EQ(choose_generation(controller, 1, get_first_revision(known)), generation);
+      const Revision revision = get_first_revision(generation);
+      ASSERT_GE(revision, previous + 4 * kMinGenerationGap);
+      previous = revision;
+    }
   }
 }
 

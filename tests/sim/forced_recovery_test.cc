@@ -90,7 +90,7 @@ class ForcedRecoveryTest : public ScenarioTest, public testing::WithParamInterfa
     return previous_images;
   }
 
-  void recover_controllers(const std::vector<NodeId>& unchanged_nodes) {
+  void recover_controllers(const std::vector<NodeId>& unchanged_nodes, uint64_t generation = 3) {
     ClusterMap map;
     ASSERT_TRUE(map.apply(base));
     std::map<DiskId, Incarnation> incarnations;
@@ -98,7 +98,7 @@ class ForcedRecoveryTest : public ScenarioTest, public testing::WithParamInterfa
     std::vector<PeerId> controllers = get_cluster().list_peers();
     std::erase_if(controllers, [](PeerId peer) { return !is_controller(peer); });
     cut_power(controllers);
-    get_cluster().get_metadata().replace_map(make_recovered_map(map, incarnations, 3, 0));
+    get_cluster().get_metadata().replace_map(make_recovered_map(map, incarnations, generation, 0));
     start_peers(controllers);
     start_peers(get_cluster().list_nodes(kSouth));
   }
@@ -494,6 +494,22 @@ TEST_P(ForcedRecoveryTest, SecondRecoveryNeedsNoEvidenceFromTheConfigsOfTheFirst
   for (const DiskId disk : {north_member, south_member}) ASSERT_TRUE(declare_disk_lost(disk));
   EXPECT_EQ(read_value().text(), "revoked");
   swap_images({{north_member, {}}, {south_member, {}}});
+}
+
+// Two recoveries start from one map. The lower one moves volume 1 off its copy in North and acknowledges a
+// write, on nodes that have therefore promised nothing to the higher one.
+TEST_P(ForcedRecoveryTest, HigherGenerationKeepsTheWritesOfAConcurrentOne) {
+  base = get_cluster().get_map().make_complete_update();
+  const DiskId south_member = get_south_member();
+  recover_controllers(get_cluster().list_nodes(), choose_generation(kFirstControllerId, 1, base.revision()));
+  cut({north_member}, get_cluster().list_peers());
+  run_for(15s);
+  cut({south_member}, get_cluster().list_peers());
+  run_for(15s);
+  ASSERT_TRUE(put_text("revoked"));
+  recover_controllers({north_member}, choose_generation(kFirstControllerId + 1, 1, base.revision()));
+  get_network().remove_all_faults();
+  EXPECT_EQ(read_value().text(), "revoked");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ForcedRecoveryTest, testing::Range<uint64_t>(1, 5));

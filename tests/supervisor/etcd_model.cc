@@ -43,8 +43,9 @@ Reply apply_transaction(const json::object& request, Store& store) {
                          ? is_present && subject->second == decode_bytes(comparison.at("value"))
                          : is_present == (comparison.at("result") == "GREATER");
   for (const json::value& operation : request.at("success").as_array()) {
-    const json::value& put = operation.at("request_put");
-    if (holds) store.values[decode_bytes(put.at("key"))] = decode_bytes(put.at("value"));
+    // The only deletion that a supervisor requests here is of an empty range.
+    const json::value* put = operation.as_object().if_contains("request_put");
+    if (holds && put != nullptr) store.values[decode_bytes(put->at("key"))] = decode_bytes(put->at("value"));
   }
   return json::object{{"header", json::object()}, {"succeeded", holds}};
 }
@@ -52,7 +53,7 @@ Reply apply_transaction(const json::object& request, Store& store) {
 // `serial` is also the id of an added member.
 Reply apply_request(const std::string& target, const json::object& request, uint64_t serial, Store& store) {
   if (target == "/v3/kv/txn") return apply_transaction(request, store);
-  if (target == "/v3/kv/deleterange") return json::object();
+  if (target == "/v3/kv/deleterange" || target == "/v3/kv/compaction") return json::object();
   if (target == "/v3/cluster/member/add") {
     const EtcdModel::Member added{.peer_url = std::string(request.at("peerURLs").at(0).as_string()),
                                   .is_learner = request.at("isLearner").as_bool()};
@@ -118,12 +119,18 @@ void EtcdModel::run_tick() {
   runtime_.schedule(kTickInterval, [this] { run_tick(); });
 }
 
+const Store& EtcdModel::get_committed_store() const {
+  return std::ranges::max_element(histories_, {}, [](const auto& entry) { return entry.second.generation; })
+      ->second.store;
+}
+
 void EtcdModel::record_commit(const Machine& machine, uint64_t index) {
+  History& history = histories_[machine.wal.cluster_id];
   const Entry& entry = machine.wal.entries.at(index - 1);
-  if (index > committed_serials_.size()) {
-    committed_serials_.push_back(entry.serial);
-    if (entry.apply) entry.apply(committed_store_);
-  } else if (committed_serials_[index - 1] != entry.serial && violation_.empty()) {
+  if (index > history.serials.size()) {
+    history.serials.push_back(entry.serial);
+    if (entry.apply) entry.apply(history.store);
+  } else if (history.serials[index - 1] != entry.serial && violation_.empty()) {
     violation_ = fmt::format("{} has committed another entry at index {}", machine.spec_.name, index);
   }
 }
@@ -141,29 +148,44 @@ Result<> EtcdModel::Machine::raise_term(const fs::path& directory, uint64_t term
   return {};
 }
 
+// Appends the entry that sets the members. A forced cluster keeps the committed entries before it.
+void EtcdModel::Machine::create_cluster(const EtcdLaunch& launch) {
+  const bool is_first = launch.generation == 1 && !launch.is_forced;
+  wal.cluster_id = is_first ? 0 : ++model_.last_serial_;
+  model_.histories_[wal.cluster_id].generation = launch.is_forced ? 0 : launch.generation;
+  std::map<uint64_t, Member> members;
+  for (const auto text : absl::StrSplit(launch.initial_cluster, ',')) {
+    const std::pair<std::string, std::string> fields = absl::StrSplit(text, '=');
+    const uint64_t id = is_first ? members.size() + 1 : ++model_.last_serial_;
+    members.emplace(id, Member{fields.first, fields.second});
+    if (fields.second == get_etcd_peer_url(spec_)) wal.member_id = id;
+  }
+  wal.term = std::max<uint64_t>(wal.term, 1);
+  wal.entries.resize(wal.commit_index++);
+  wal.entries.push_back({.term = wal.term, .serial = 1, .apply = [members](Store& store) -> Reply {
+                           store.members = members;
+                           return std::nullopt;
+                         }});
+}
+
+void EtcdModel::Machine::join_cluster(const EtcdLaunch& launch) {
+  for (const auto& [cluster_id, history] : model_.histories_) {
+    // A joining etcd compares --initial-cluster with the membership.
+    if (history.generation != launch.generation ||
+        std::cmp_not_equal(history.store.members.size(), std::ranges::count(launch.initial_cluster, '='))) {
+      continue;
+    }
+    for (const auto& [id, member] : history.store.members) {
+      if (member.peer_url == get_etcd_peer_url(spec_)) wal = {.member_id = id, .cluster_id = cluster_id};
+    }
+  }
+}
+
 Result<std::unique_ptr<EtcdProcess>> EtcdModel::Machine::start_process(const fs::path& directory,
                                                                        EtcdLaunch launch) {
-  const std::string own_url = get_etcd_peer_url(spec_);
-  if (read_wal(directory).member_id == 0) {
-    std::map<uint64_t, Member> members = model_.committed_store_.members;
-    if (launch.is_new_cluster) {
-      members.clear();
-      for (const auto text : absl::StrSplit(launch.initial_cluster, ',')) {
-        const std::pair<std::string, std::string> fields = absl::StrSplit(text, '=');
-        members.emplace(members.size() + 1, Member{fields.first, fields.second});
-      }
-      const auto create_members = [members](Store& store) -> Reply {
-        store.members = members;
-        return std::nullopt;
-      };
-      wal = {.term = 1, .commit_index = 1, .entries = {{.term = 1, .serial = 1, .apply = create_members}}};
-    }
-    for (const auto& [id, member] : members) {
-      if (member.peer_url == own_url) wal.member_id = id;
-    }
-    // A joining etcd compares --initial-cluster with the membership.
-    if (std::cmp_not_equal(members.size(), std::ranges::count(launch.initial_cluster, '='))) wal = {};
-  }
+  if (launch.is_forced) original_wal_ = wal;
+  if (launch.is_forced || read_wal(directory).member_id == 0)
+    launch.is_new_cluster ? create_cluster(launch) : join_cluster(launch);
   create_directories(directory / "member/wal");
   ++pid_;
   exit_code_.reset();
@@ -183,6 +205,7 @@ void EtcdModel::Machine::exit_process(int exit_code) {
   for (Request& request : memory_->requests)
     model_.runtime_.post([done = request.done] { done(make_error(ErrorCode::kUnknown, "etcd has exited")); });
   memory_.reset();
+  if (original_wal_) wal = *std::exchange(original_wal_, std::nullopt);
   exit_code_ = exit_code;
 }
 

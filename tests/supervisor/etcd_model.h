@@ -13,7 +13,7 @@ namespace twinstore {
 
 // A model of etcd 3.4 in virtual time: Raft with pre-vote, learners and single changes of the membership,
 // behind the gateway calls that a supervisor makes. A tick completes every exchange between members that
-// reach each other. It reports two members that commit different entries at one index.
+// reach each other. It reports two members of a cluster that commit different entries at one index.
 class EtcdModel {
  public:
   struct Member {
@@ -45,6 +45,8 @@ class EtcdModel {
     // etcd syncs it only together with an entry.
     uint64_t commit_index = 0;
     std::vector<Entry> entries{};
+    // A forced recovery creates a cluster, and another one for the copy that it reads.
+    uint64_t cluster_id = 0;
   };
 
   // One controller's machine.
@@ -102,6 +104,8 @@ class EtcdModel {
     [[nodiscard]] bool is_quorum(const std::set<uint64_t>& member_ids) const;
     // The running members of this one's configuration that it reaches, without itself.
     [[nodiscard]] std::vector<Machine*> list_peers() const;
+    void create_cluster(const EtcdLaunch& launch);
+    void join_cluster(const EtcdLaunch& launch);
     void exit_process(int exit_code);
     void reset_election_timer();
     void run_tick();
@@ -119,6 +123,8 @@ class EtcdModel {
     EtcdModel& model_;
     const ControllerSpec spec_;
     std::optional<Memory> memory_;
+    // While a process runs on a copy of the data.
+    std::optional<Wal> original_wal_;
     std::optional<int> exit_code_;
     pid_t pid_ = 0;
   };
@@ -128,11 +134,18 @@ class EtcdModel {
   EtcdModel(Runtime& runtime, sim::Random& random, Reachability can_reach);
 
   Machine& add_machine(const ControllerSpec& spec) { return machines_.emplace_back(*this, spec); }
-  // After all entries that any member has committed.
-  [[nodiscard]] const Store& get_committed_store() const { return committed_store_; }
+  // After all entries that any member of the highest generation has committed.
+  [[nodiscard]] const Store& get_committed_store() const;
   [[nodiscard]] const std::string& get_violation() const { return violation_; }
 
  private:
+  // What the members of one cluster have committed.
+  struct History {
+    uint64_t generation = 0;
+    std::vector<uint64_t> serials{};
+    Store store{};
+  };
+
   void run_tick();
   void record_commit(const Machine& machine, uint64_t index);
 
@@ -141,8 +154,8 @@ class EtcdModel {
   Reachability can_reach_;
   std::list<Machine> machines_;
   uint64_t last_serial_ = 100;
-  std::vector<uint64_t> committed_serials_;
-  Store committed_store_;
+  // By cluster id.
+  std::map<uint64_t, History> histories_ = {{0, {.generation = 1}}};
   std::string violation_;
 };
 

@@ -1,5 +1,6 @@
 #include "tests/supervisor/supervised_cluster.h"
 
+#include <absl/strings/str_split.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
@@ -17,8 +18,6 @@ constexpr std::array kNames = {"north-c1",  "north-c2",  "south-c1", "south-c2",
 constexpr Duration kReportInterval = 100ms;
 constexpr Duration kPollInterval = 10ms;
 
-PeerId get_id(size_t index) { return kFirstControllerId + index; }
-
 ControllerSpec make_spec(size_t index) {
   ControllerSpec spec{.etcd_peer_address = fmt::format("{}:2380", kNames[index]), .data_directory = "data"};
   spec.id = get_id(index);
@@ -27,9 +26,11 @@ ControllerSpec make_spec(size_t index) {
   return spec;
 }
 
-Revision read_number(const EtcdModel::Store& store, const std::string& name) {
+Revision read_number(const EtcdModel::Store& store, const std::string& name, size_t field_index = 0) {
   const auto value = store.values.find("twinstore/v1/summary/" + name);
-  return value == store.values.end() ? 0 : std::stoull(value->second);
+  if (value == store.values.end()) return 0;
+  const std::vector<std::string> fields = absl::StrSplit(value->second, ' ');
+  return std::stoull(fields.at(field_index));
 }
 
 }  // namespace
@@ -54,7 +55,7 @@ SupervisedCluster::SupervisedCluster(size_t witness_count, uint64_t seed)
     controller.machine = &model_.add_machine(make_spec(index));
     controller.transport.deliver = [this, index](PeerId receiver, const wire::PeerMessage& message) {
       if (silent_controller == index) return;
-      runtime_.schedule(1ms, [=, this] { deliver_message(get_id(index), receiver, message); });
+      runtime_.schedule(message_delay, [=, this] { deliver_message(get_id(index), receiver, message); });
     };
   }
   act_for_nodes_and_controllers();
@@ -80,6 +81,7 @@ void SupervisedCluster::cut_network(const Indexes& first, const Indexes& second)
 }
 
 void SupervisedCluster::deliver_message(PeerId sender, PeerId receiver, wire::PeerMessage message) {
+  if (!is_controller(receiver)) return node_handler ? node_handler(sender, receiver, message) : void();
   const auto& supervisor = controllers_.at(receiver - kFirstControllerId).supervisor;
   if (supervisor && can_reach(sender, receiver)) supervisor->handle_message(sender, message);
 }
@@ -99,7 +101,7 @@ void SupervisedCluster::act_for_nodes_and_controllers() {
   for (size_t index = 0; index < controllers_.size(); ++index) {
     ControllerProcess& controller = controllers_[index];
     if (!controller.supervisor) continue;
-    deliver_message(1, get_id(index), report);
+    if (!node_handler) deliver_message(1, get_id(index), report);
     if (controller.settings_revision != settings_revision && random_.draw_chance(0.3)) {
       controller.settings_revision = settings_revision;
       controller.supervisor->set_controllers(settings_[settings_revision]);
@@ -187,8 +189,10 @@ bool SupervisedCluster::has_empty_voter() const {
 
 void SupervisedCluster::start_commit(ControllerIndex index) {
   wire::MapUpdate update;
+  if (get_committed_revision() == 0) update = make_test_map({.nodes_per_site = 2, .disks_per_node = 1});
+  for (wire::DiskInfo& disk : *update.mutable_disks()) disk.set_incarnation(1);
   update.set_revision(get_committed_revision() + 1);
-  update.set_previous_hash(update.revision() - 1);
+  update.set_previous_hash(read_number(model_.get_committed_store(), "head", 1));
   update.set_hash(update.revision());
   *update.mutable_settings() = settings_.back();
   get_supervisor(index).commit(std::move(update), [](const Result<>&) {});

@@ -12,6 +12,8 @@ namespace twinstore {
 enum ControllerIndex : uint8_t { kNorth1, kNorth2, kSouth1, kSouth2, kWitness1, kWitness2, kWitness3 };
 using Indexes = std::vector<ControllerIndex>;
 
+inline PeerId get_id(size_t index) { return kFirstControllerId + index; }
+
 // Production supervisors on an EtcdModel. Only their small state files are real. Set TWINSTORE_SIM_TRACE=1 to
 // print their logs.
 class SupervisedCluster {
@@ -22,6 +24,7 @@ class SupervisedCluster {
 
   [[nodiscard]] const Indexes& get_first_controllers() const { return first_controllers_; }
   sim::Random& get_random() { return random_; }
+  Runtime& get_runtime() { return runtime_; }
   [[nodiscard]] const std::string& get_violation() const { return model_.get_violation(); }
   [[nodiscard]] bool is_running(ControllerIndex index) const {
     return controllers_[index].supervisor != nullptr;
@@ -40,6 +43,11 @@ class SupervisedCluster {
   // In both directions, for the supervisors and for etcd.
   void cut_network(const Indexes& first, const Indexes& second);
   void heal_network() { cuts_.clear(); }
+  // If set, it gets the messages to nodes, and replaces the one node that always has the committed map.
+  std::function<void(PeerId sender, NodeId node, const wire::PeerMessage&)> node_handler;
+  void deliver_message(PeerId sender, PeerId receiver, wire::PeerMessage message);
+  // Of the messages between supervisors.
+  Duration message_delay = 1ms;
   // Drops the messages of this supervisor alone.
   std::optional<ControllerIndex> silent_controller;
 
@@ -81,7 +89,6 @@ class SupervisedCluster {
 
   [[nodiscard]] bool can_reach(PeerId first, PeerId second) const;
   [[nodiscard]] Revision get_committed_settings_revision() const;
-  void deliver_message(PeerId sender, PeerId receiver, wire::PeerMessage message);
   void act_for_nodes_and_controllers();
 
   std::filesystem::path root_;

@@ -16,12 +16,15 @@ void EvidenceCollector::record_relayed_status(Time now, const wire::SupervisorSt
 }
 
 void EvidenceCollector::record_report(Time now, NodeId node, const wire::NodeReport& report) {
-  NodeRecord& record = nodes_[node] = {.received_at = now, .loaded_revision = report.map_revision()};
+  NodeRecord& record =
+      nodes_[node] = {.received_at = now,
+                      .loaded_revision = report.map_revision(),
+                      .persisted_revision = std::max(report.map_revision(), report.persisted_map_revision()),
+                      .generation = report.generation()};
   for (const wire::DiskReport& disk : report.disks()) {
     if (disk.incarnation() != 0) record.disk_incarnations[disk.id()] = disk.incarnation();
   }
-  highest_node_revision_ =
-      std::max({highest_node_revision_, report.map_revision(), report.persisted_map_revision()});
+  highest_node_revision_ = std::max(highest_node_revision_, record.persisted_revision);
 }
 
 StartEvidence EvidenceCollector::collect_evidence(Time now, const wire::SupervisorStatus& self) const {
@@ -36,11 +39,11 @@ StartEvidence EvidenceCollector::collect_evidence(Time now, const wire::Supervis
   }
   evidence.present[evidence.self] = self;
   for (const auto& [node, record] : nodes_) {
-    if (now - record.received_at >= kPresenceTimeout) continue;
+    if (now - record.received_at >= node_timeout_) continue;
     ++evidence.reporting_node_count;
     // The topology may lack added nodes, and those of one emptied machine must not be a majority.
     evidence.node_count = std::max<size_t>(evidence.node_count, node);
-    evidence.disk_incarnations.insert(record.disk_incarnations.begin(), record.disk_incarnations.end());
+    evidence.node_generation = std::max(evidence.node_generation, record.generation);
     if (record.loaded_revision > evidence.loaded_node_revision) {
       evidence.loaded_node_revision = record.loaded_revision;
       evidence.loaded_node = node;
@@ -54,6 +57,22 @@ StartEvidence EvidenceCollector::add_relayed_statuses(Time now, StartEvidence ev
     if (now - record.received_at < kPresenceTimeout) evidence.present.try_emplace(id, record.status);
   }
   return evidence;
+}
+
+bool EvidenceCollector::do_nodes_follow(Time now, uint64_t generation) const {
+  return std::ranges::all_of(nodes_, [&](const auto& entry) {
+    return entry.second.generation >= generation || now - entry.second.received_at >= node_timeout_;
+  });
+}
+
+std::map<DiskId, Incarnation> EvidenceCollector::list_unchanged_disks(uint64_t generation,
+                                                                      Revision revision) const {
+  std::map<DiskId, Incarnation> disks;
+  for (const auto& [node, record] : nodes_) {
+    if (record.generation == generation && record.persisted_revision <= revision)
+      disks.insert(record.disk_incarnations.begin(), record.disk_incarnations.end());
+  }
+  return disks;
 }
 
 bool EvidenceCollector::is_leader_settled(Time now, uint64_t leader_id, uint64_t own_member_id) const {

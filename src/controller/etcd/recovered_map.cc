@@ -5,15 +5,19 @@
 #include "cluster/disk_history.h"
 #include "cluster/failure_domains.h"
 #include "cluster/generation.h"
+#include "common/topology.h"
 #include "controller/revision_planner.h"
 
 namespace twinstore {
 namespace {
 
-// A generation is a Unix time, and etcd commits far fewer revisions in a second. The product is below 2^53.
-constexpr Revision kRevisionsPerSecond = 1'000'000;
 // The gap must also follow the lost epochs, which are less than kMinGenerationGap above the recovered ones.
 constexpr uint64_t kMinIncrement = 2 * kMinGenerationGap;
+// The distance between the generations that two controllers can choose in one round. Revisions stay below
+// 2^53 for 36,000 recoveries after a generation of release 0.3.0, which is a Unix time.
+constexpr uint64_t kGenerationStride = 100;
+static_assert(kGenerationStride * kGenerationRevisionFactor >= 2 * kMinIncrement);
+constexpr uint64_t kRoundLength = kGenerationStride * (kLastControllerId - kFirstControllerId + 1);
 
 // Whether a volume could have continued with the evidence of only `disks`.
 bool can_continue_on(const ClusterMap& map, const std::set<DiskId>& disks) {
@@ -79,11 +83,18 @@ wire::VolumeInfo make_recovered_row(const ClusterMap& base, const wire::VolumeIn
 
 }  // namespace
 
+uint64_t choose_generation(PeerId controller, uint64_t known_generation, Revision known_revision) {
+  const uint64_t known = std::max(known_generation, known_revision / kGenerationRevisionFactor);
+  const uint64_t round = (known + kGenerationStride) / kRoundLength + 1;
+  return round * kRoundLength + (controller - kFirstControllerId) * kGenerationStride;
+}
+
 wire::MapUpdate make_recovered_map(const ClusterMap& base, const std::map<DiskId, Incarnation>& incarnations,
                                    uint64_t generation, uint64_t wall_micros) {
-  const Revision revision = std::max(generation * kRevisionsPerSecond, base.get_revision() + kMinIncrement);
+  const Revision revision = std::max(get_first_revision(generation), base.get_revision() + kMinIncrement);
   wire::MapUpdate update = base.make_complete_update();
   update.clear_ancestor_hashes();
+  update.mutable_settings()->add_generations(generation);
   // The pinned site may be the lost one.
   if (update.settings().has_quorum_pin()) {
     update.mutable_settings()->clear_quorum_pin();

@@ -338,6 +338,10 @@ uint64_t find_highest_generation(const StartEvidence& evidence) {
   return generation;
 }
 
+bool is_superseded(const StartEvidence& evidence) {
+  return evidence.node_generation > find_highest_generation(evidence);
+}
+
 bool has_current_data(const StartEvidence& evidence, const Status& status) {
   // A member of generation 0 that has a log took part in the bootstrap of generation 1.
   return std::max<uint64_t>(status.state().generation(), 1) >= find_highest_generation(evidence) &&
@@ -423,9 +427,10 @@ Result<> check_restart_confirmation(const StartEvidence& evidence) {
 
 Result<> check_forced_recovery(const StartEvidence& evidence) {
   const Census census(evidence);
-  if (Result<> result = check_quorum_is_lost(census); !result) return result;
+  const bool can_serve = !is_superseded(evidence);
+  if (Result<> result = check_quorum_is_lost(census); !result && can_serve) return result;
   const Status& self = evidence.present.at(evidence.self);
-  if (!self.state().is_recovering() && check_restart_confirmation(evidence) &&
+  if (can_serve && !self.state().is_recovering() && check_restart_confirmation(evidence) &&
       std::ranges::none_of(census.holders, is_stalled)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the reachable members are a majority; run `twinstore controller confirm-restart`");

@@ -33,8 +33,8 @@ struct StartEvidence {
   // The highest revision that a node has in memory, and that node.
   Revision loaded_node_revision = 0;
   NodeId loaded_node = 0;
-  // Of the open disks of the nodes that reported recently.
-  std::map<DiskId, Incarnation> disk_incarnations;
+  // The highest generation that a reporting node follows.
+  uint64_t node_generation = 0;
 };
 
 enum class StartAction : uint8_t {
@@ -61,6 +61,9 @@ uint64_t get_resume_term(const StartEvidence& evidence);
 
 bool is_witness(const StartEvidence& evidence, PeerId controller);
 uint64_t find_highest_generation(const StartEvidence& evidence);
+// Whether nodes follow a generation that no present controller knows, and so refuse the maps of any quorum of
+// these.
+bool is_superseded(const StartEvidence& evidence);
 
 // Whether the member holds data of the highest generation in `evidence`.
 bool has_current_data(const StartEvidence& evidence, const wire::SupervisorStatus& status);

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "common/check.h"
+#include "common/map_settings.h"
 #include "controller/etcd/voter_record.h"
 
 namespace twinstore {
@@ -91,6 +92,9 @@ EtcdSupervisor::EtcdSupervisor(const ProcessConfig& config, std::unique_ptr<Memb
 void EtcdSupervisor::set_controllers(const wire::ClusterSettings& settings) {
   roster_ = make_controller_roster(config_.topology, settings);
   host_.set_peers(roster_.controllers);
+  const Settings values =
+      settings.values().empty() ? config_.topology.settings.values : parse_settings(settings.values());
+  collector_.set_node_report_interval(values.timing.heartbeat_interval);
 }
 
 std::set<PeerId> EtcdSupervisor::list_voters() const { return list_possible_voters(directory_->get_state()); }
@@ -113,7 +117,7 @@ bool EtcdSupervisor::is_member_leader() const {
 }
 
 bool EtcdSupervisor::is_leader() const {
-  return is_member_leader() || (is_substitute_leader_ && is_serving());
+  return !is_superseded_ && (is_member_leader() || (is_substitute_leader_ && is_serving()));
 }
 
 void EtcdSupervisor::transfer_leadership(PeerId controller) {
@@ -184,6 +188,10 @@ wire::SupervisorStatus EtcdSupervisor::make_status() const {
   if (has_slow_disk())
     status.set_reason(fmt::format("its disk is too slow for an election: a sync takes over {} ms",
                                   kEtcdElectionTimeout / 1ms));
+  if (is_superseded_)
+    status.set_reason(
+        "nodes follow a later generation; start the controller on which `twinstore controller recover` ran, "
+        "or run it again");
   status.set_has_quorum(is_serving() && now < member_->quorum_expires_at);
   status.set_member_id(member_->status.member_id);
   status.set_applied_index(member_->status.applied_index);
@@ -200,7 +208,9 @@ void EtcdSupervisor::run_tick() {
   if (!has_quorum || is_leader_controller_present(evidence)) leader_controller_seen_at_ = now;
   is_substitute_leader_ =
       now - leader_controller_seen_at_ > kSubstituteDelay && select_substitute(evidence) == id_;
+  is_superseded_ = is_superseded(evidence);
 
+  if (promise_round_) request_promises();
   if (map_search_) {
     advance_map_search(evidence);
   } else if (!member_) {
@@ -438,6 +448,7 @@ void EtcdSupervisor::handle_summary(const MapSummary& summary) {
     store_state(state);
   } else if (state.is_recovering() && summary.revision >= state.required_map_revision()) {
     state.set_is_recovering(false);
+    promise_round_.reset();
     store_state(state);
     spdlog::warn("forced recovery finished at map revision {}", summary.revision);
   } else {
@@ -485,6 +496,7 @@ void EtcdSupervisor::adopt_state(const wire::SupervisorState& peer_state) {
   if (has_changed && peer_state.generation() > 1) {
     if (member_) stop_member(fmt::format("generation {} fenced it", peer_state.generation()));
     if (map_search_) end_map_search(make_error(ErrorCode::kAborted, "another controller has recovered"));
+    promise_round_.reset();
     state.Clear();
     state.set_is_fenced(true);
   }

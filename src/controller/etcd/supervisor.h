@@ -83,6 +83,13 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
     Lifetime lifetime;
   };
 
+  // The second stage, in which the nodes promise to follow the new generation.
+  struct PromiseRound {
+    ClusterMap base;
+    Time deadline;
+    Time next_request_at{};
+  };
+
   void run_tick();
   void send_status(const StartEvidence& evidence);
   void supervise_unverified_member(const StartEvidence& evidence);
@@ -110,6 +117,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   void restore_missing_map(const wire::MapUpdate& packed);
   void end_map_search(const Result<>& result);
   Result<> start_generation(const ClusterMap& base, const StartEvidence& evidence);
+  void request_promises();
   void start_recovering_member();
   void advance_recovery();
 
@@ -136,6 +144,8 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
 
   std::optional<RunningMember> member_;
   std::optional<MapSearch> map_search_;
+  // Absent after a restart during the recovery, which then relies on no promise.
+  std::optional<PromiseRound> promise_round_;
   // Of the latest forced recovery, until the member is in a quorum.
   std::string recovery_failure_;
   uint64_t attempt_id_;
@@ -157,6 +167,8 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   Time confirmation_expires_at_{};
   Time leader_controller_seen_at_{};
   bool is_substitute_leader_ = false;
+  // See is_superseded().
+  bool is_superseded_ = false;
   // The status that the other controllers received last, and when it is repeated at the latest.
   std::string sent_status_;
   Time next_status_at_{};

@@ -5,6 +5,11 @@
 // last commit index that reached the disk, its database may be ahead of that, and members that join later
 // would replay the log and diverge from it. No member is changed or fenced before a recent enough map is on
 // disk.
+//
+// Recoveries may run at once without reaching each other. Their generations differ, and a node that has
+// promised to follow one refuses the maps of all lower ones. A recovery relies only on the nodes that have
+// promised it, and its volumes wait for the others, so the highest generation finds whatever a lower one
+// commits.
 
 #include <spdlog/spdlog.h>
 
@@ -22,6 +27,8 @@ namespace {
 constexpr Duration kConfirmationValidity = 30s;
 constexpr Duration kRecoveryStepInterval = 1s;
 constexpr Duration kMapSearchTimeout = 60s;
+// A node of release 0.3.0 promises nothing.
+constexpr Duration kPromiseTimeout = 5s;
 
 }  // namespace
 
@@ -65,6 +72,7 @@ wire::ControlReply EtcdSupervisor::handle_control_request(const wire::ControlReq
 void EtcdSupervisor::force_recovery(const StartEvidence& evidence) {
   stop_member("an operator forced a recovery");
   recovery_failure_.clear();
+  promise_round_.reset();
   map_search_.emplace().deadline = runtime_.now() + kMapSearchTimeout;
   if (!has_current_data(evidence, evidence.present.at(id_))) return;
   auto process = directory_->copy_data().and_then([&] {
@@ -82,7 +90,8 @@ void EtcdSupervisor::advance_map_search(const StartEvidence& evidence) {
   };
   MapSearch& search = *map_search_;
   const Time now = runtime_.now();
-  if (std::ranges::any_of(evidence.present, [](const auto& entry) { return entry.second.has_quorum(); }))
+  if (!is_superseded(evidence) &&
+      std::ranges::any_of(evidence.present, [](const auto& entry) { return entry.second.has_quorum(); }))
     return abandon_search("a quorum has returned");
   if (now >= search.deadline)
     return abandon_search(fmt::format("no map was read in {} s", kMapSearchTimeout / 1s));
@@ -145,17 +154,30 @@ void EtcdSupervisor::end_map_search(const Result<>& result) {
 }
 
 Result<> EtcdSupervisor::start_generation(const ClusterMap& base, const StartEvidence& evidence) {
-  // The clock orders this generation after one that only unreachable controllers know.
-  const uint64_t wall_micros = runtime_.get_wall_micros();
   wire::SupervisorState state;
-  state.set_generation(std::max(directory_->get_state().generation() + 2, wall_micros / 1'000'000));
+  state.set_generation(choose_generation(
+      id_, std::max(find_highest_generation(evidence), evidence.node_generation), base.get_revision()));
   const wire::MapUpdate recovered =
-      make_recovered_map(base, evidence.disk_incarnations, state.generation(), wall_micros);
+      make_recovered_map(base, {}, state.generation(), runtime_.get_wall_micros());
   state.add_voters(id_);
   state.set_is_fenced(true);
   state.set_is_recovering(true);
   state.set_required_map_revision(recovered.revision());
-  return directory_->write_recovery_map(recovered).map([&] { store_state(state); });
+  return directory_->write_recovery_map(recovered).map([&] {
+    store_state(state);
+    promise_round_ = {.base = base, .deadline = runtime_.now() + kPromiseTimeout};
+  });
+}
+
+void EtcdSupervisor::request_promises() {
+  if (runtime_.now() < promise_round_->next_request_at) return;
+  promise_round_->next_request_at = runtime_.now() + kRecoveryStepInterval;
+  wire::PeerMessage message;
+  // It asks for no update.
+  message.mutable_map_request()->set_revision(UINT64_MAX);
+  message.mutable_map_request()->set_generation(directory_->get_state().generation());
+  for (const auto& [node, row] : promise_round_->base.get_nodes())
+    transport_.send(node, Lane::kControl, message);
 }
 
 // May be repeated after a crash at any point.
@@ -172,9 +194,20 @@ void EtcdSupervisor::start_recovering_member() {
 }
 
 void EtcdSupervisor::advance_recovery() {
-  if (runtime_.now() < member_->next_recovery_step_at) return;
-  member_->next_recovery_step_at = runtime_.now() + kRecoveryStepInterval;
-  const Result<wire::MapUpdate> recovered = directory_->read_recovery_map();
+  const Time now = runtime_.now();
+  const uint64_t generation = directory_->get_state().generation();
+  if (now < member_->next_recovery_step_at ||
+      (promise_round_ && now < promise_round_->deadline && !collector_.do_nodes_follow(now, generation))) {
+    return;
+  }
+  member_->next_recovery_step_at = now + kRecoveryStepInterval;
+  const auto make_map = [&](const ClusterMap& base) -> Result<wire::MapUpdate> {
+    return make_recovered_map(base, collector_.list_unchanged_disks(generation, base.get_revision()),
+                              generation, runtime_.get_wall_micros());
+  };
+  // Attempts may differ, and etcd stores only one.
+  const Result<wire::MapUpdate> recovered =
+      promise_round_ ? make_map(promise_round_->base) : directory_->read_recovery_map();
   if (!recovered) return spdlog::error(recovered.error().message);
   if (recovered->revision() <= member_->summary.revision) return;
   store_.restore_map(member_->summary, *recovered, [](const Result<>& result) {
