@@ -4,7 +4,6 @@
 
 #include "cluster/outvoted_copy.h"
 #include "common/check.h"
-#include "common/stored_message.h"
 #include "replication/write_set.h"
 #include "scan/snapshot_retention.h"
 
@@ -230,11 +229,13 @@ void VolumeHost::apply_volume(VolumeId volume) {
   }
 }
 
-wire::Lineage VolumeHost::find_stored_lineage(VolumeId volume, DiskId disk) {
-  if (HostedVolume* copy = find_copy(volume, disk))
-    return copy->get_replication().get_replica().get_lineage();
+StoredVolume VolumeHost::get_stored_volume(VolumeId volume, DiskId disk) {
+  if (HostedVolume* copy = find_copy(volume, disk)) {
+    Replica& replica = copy->get_replication().get_replica();
+    return {volume, replica.get_lineage().SerializeAsString(), replica.make_header()};
+  }
   const auto stored = unknown_volumes_[disk].find(volume);
-  return parse_stored<wire::Lineage>(stored == unknown_volumes_[disk].end() ? "" : stored->second.metadata);
+  return stored == unknown_volumes_[disk].end() ? StoredVolume{.id = volume} : stored->second;
 }
 
 void VolumeHost::add_forks(VolumeId volume) {
@@ -244,7 +245,7 @@ void VolumeHost::add_forks(VolumeId volume) {
     if (copy == nullptr) continue;
     Replica& replica = copy->get_replication().get_replica();
     for (const VolumeId child : forks_.take_new_children(replica)) {
-      if (!needs_fork(replica, context_.map.get_volume(child).origin(), find_stored_lineage(child, disk)))
+      if (!needs_fork(replica, context_.map.get_volume(child).origin(), get_stored_volume(child, disk)))
         continue;
       if (find_copy(child, disk) != nullptr) remove_copy(child, disk);
       unknown_volumes_[disk].erase(child);

@@ -65,8 +65,8 @@ class VolumeHost final : public DiskSet::Listener {
   // A fork copies the unapplied entries, for which the disk may lack room, so only the needed ones start.
   void start_forks();
   void finish_fork(VolumeId parent, DiskId disk, const StoredVolume& child);
-  // The lineage that `disk` has for `volume`; empty if it has none.
-  wire::Lineage find_stored_lineage(VolumeId volume, DiskId disk);
+  // What `disk` has of `volume`. Both strings are empty if it has nothing.
+  StoredVolume get_stored_volume(VolumeId volume, DiskId disk);
   // Whether the attached `disk` has completed an operation that started at or after `min_evidence_time`.
   [[nodiscard]] bool has_disk_evidence(DiskId disk, Time min_evidence_time) const;
   // Whether an in-sync member is up in the map, and its node confirms that its disk has worked since

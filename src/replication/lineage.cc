@@ -13,7 +13,19 @@ int find_row(const wire::Lineage& lineage, LogIndex index) {
   return static_cast<int>(std::ranges::upper_bound(indexes, index) - indexes.begin()) - 1;
 }
 
+void remove_first_rows(wire::Lineage& lineage, int count) {
+  if (count <= 0) return;
+  lineage.mutable_nonces()->Resize(lineage.epochs_size(), 0);
+  lineage.mutable_nonces()->ExtractSubrange(0, count, nullptr);
+  lineage.mutable_epochs()->ExtractSubrange(0, count, nullptr);
+  lineage.mutable_first_indexes()->ExtractSubrange(0, count, nullptr);
+}
+
 }  // namespace
+
+Epoch get_last_epoch(const wire::Lineage& lineage) {
+  return lineage.epochs().empty() ? 0 : *lineage.epochs().rbegin();
+}
 
 Epoch get_epoch_at(const wire::Lineage& lineage, LogIndex index) {
   const int row = find_row(lineage, index);
@@ -51,12 +63,12 @@ wire::Lineage extend_lineage(wire::Lineage lineage, LogIndex last_index, Epoch e
 }
 
 void prune_lineage(wire::Lineage& lineage, LogIndex commit_index) {
-  const int pruned_count = find_row(lineage, commit_index) + 1 - kMinLineageRowCount;
-  if (pruned_count <= 0) return;
-  lineage.mutable_nonces()->Resize(lineage.epochs_size(), 0);
-  lineage.mutable_nonces()->ExtractSubrange(0, pruned_count, nullptr);
-  lineage.mutable_epochs()->ExtractSubrange(0, pruned_count, nullptr);
-  lineage.mutable_first_indexes()->ExtractSubrange(0, pruned_count, nullptr);
+  remove_first_rows(lineage, find_row(lineage, commit_index) + 1 - kMinLineageRowCount);
+}
+
+wire::Lineage get_lineage_suffix(wire::Lineage lineage, LogIndex index) {
+  remove_first_rows(lineage, find_row(lineage, index));
+  return lineage;
 }
 
 void prepend_ancestors(wire::Lineage& lineage, const wire::Lineage& source, LogIndex min_index) {
@@ -73,6 +85,16 @@ void prepend_ancestors(wire::Lineage& lineage, const wire::Lineage& source, LogI
   }
   result.MergeFrom(lineage);
   lineage = std::move(result);
+}
+
+wire::Lineage recover_lineage(wire::Lineage logged, const wire::ReplicaHeader& header) {
+  wire::Lineage stored = header.lineage();
+  // A header of release 0.3.0 proves only the epoch at its own index.
+  if (const wire::Checkpoint& base = header.checkpoint(); get_last_epoch(stored) < base.epoch())
+    stored = extend_lineage({}, base.index() - 1, base.epoch());
+  if (get_last_epoch(stored) <= get_last_epoch(logged)) return logged;
+  prepend_ancestors(stored, logged, 0);
+  return stored;
 }
 
 }  // namespace twinstore

@@ -20,6 +20,9 @@ struct LogPosition {
   auto operator<=>(const LogPosition&) const = default;
 };
 
+// Returns 0 for an empty lineage.
+Epoch get_last_epoch(const wire::Lineage& lineage);
+
 // Returns 0 for an index before the lineage's first row.
 Epoch get_epoch_at(const wire::Lineage& lineage, LogIndex index);
 
@@ -42,8 +45,15 @@ inline constexpr int kMinLineageRowCount = 128;
 // keep the earlier rows that it needs with prepend_ancestors().
 void prune_lineage(wire::Lineage& lineage, LogIndex commit_index);
 
+// The rows from the one that covers `index`.
+wire::Lineage get_lineage_suffix(wire::Lineage lineage, LogIndex index);
+
 // Extends `lineage` back to `min_index` with the rows of `source`, if that has the first epoch of `lineage`.
 // An epoch has one start, so all histories that contain it agree on the earlier rows.
 void prepend_ancestors(wire::Lineage& lineage, const wire::Lineage& source, LogIndex min_index);
+
+// The lineage of a stored copy: `logged`, which is that of the disk's log, unless `header` proves a later
+// one. A damaged log yields an earlier lineage or none, which does not describe the cells (S9).
+wire::Lineage recover_lineage(wire::Lineage logged, const wire::ReplicaHeader& header);
 
 }  // namespace twinstore

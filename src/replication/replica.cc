@@ -33,7 +33,7 @@ Replica::Replica(Runtime& runtime, LocalDisk disk, const StoredVolume& stored, S
       state_machine_(state_machine),
       header_(parse_stored<wire::ReplicaHeader>(stored.header)),
       cells_(runtime, disk.store, {stored.id, header_.generation()}, disk.read_backlog),
-      lineage_(parse_stored<wire::Lineage>(stored.metadata)),
+      lineage_(recover_lineage(parse_stored<wire::Lineage>(stored.metadata), header_)),
       applied_{header_.checkpoint().epoch(), header_.checkpoint().index()},
       checkpoint_index_(applied_.index),
       next_checkpoint_time_(runtime.now() + draw_interval(runtime, kCheckpointInterval)) {
@@ -102,6 +102,7 @@ void Replica::adopt_lineage(wire::Lineage lineage) {
   prepend_ancestors(lineage, lineage_, get_oldest_needed_index());
   lineage_ = std::move(lineage);
   disk_.store.write_metadata(volume_, lineage_.SerializeAsString());
+  *header_.mutable_lineage() = get_lineage_suffix(lineage_, is_base_usable() ? applied_.index : 0);
   while (!unapplied_.empty() && unapplied_.back().epoch != get_epoch_at(lineage_, unapplied_.back().index)) {
     TWINSTORE_PROBE("replica.drop_uncommitted_entry");
     unapplied_bytes_ -= unapplied_.back().payload->size();

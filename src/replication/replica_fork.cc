@@ -10,19 +10,33 @@ constexpr size_t kReadBytes = size_t{4} << 20;
 // Leaves room for the generations of later snapshots.
 constexpr uint32_t kGenerationLimit = 1U << 30;
 
-Epoch get_last_epoch(const wire::Lineage& lineage) {
-  return lineage.epochs().empty() ? 0 : *lineage.epochs().rbegin();
+// The latest epoch of which `store` has any trace in `volume`. Damage may take a lineage and leave its
+// entries.
+Epoch get_newest_epoch(const DiskStore& store, VolumeId volume, const wire::Lineage& lineage) {
+  const std::vector<LogRun> runs = store.get_runs(volume);
+  return std::max(get_last_epoch(lineage), runs.empty() ? 0 : runs.back().epoch);
+}
+
+bool contains_last_row(const wire::Lineage& lineage, const wire::Lineage& other) {
+  const LogIndex index = *other.first_indexes().rbegin();
+  return get_epoch_at(lineage, index) == get_last_epoch(other) &&
+         get_nonce_at(lineage, index) == get_nonce_at(other, index);
 }
 
 }  // namespace
 
-bool needs_fork(const Replica& parent, const wire::VolumeOrigin& origin, const wire::Lineage& child_lineage) {
+bool needs_fork(const Replica& parent, const wire::VolumeOrigin& origin, const StoredVolume& child) {
+  const DiskStore& store = parent.get_disk().store;
   const wire::Lineage& lineage = parent.get_lineage();
-  if (lineage.epochs().empty() || get_last_epoch(lineage) >= origin.epoch()) return false;
-  const bool has_child = get_last_epoch(child_lineage) >= origin.epoch() ||
-                         child_lineage.SerializeAsString() == lineage.SerializeAsString();
+  const auto child_header = parse_stored<wire::ReplicaHeader>(child.header);
+  const wire::Lineage child_lineage =
+      recover_lineage(parse_stored<wire::Lineage>(child.metadata), child_header);
+  const Epoch newest_epoch = std::max(get_newest_epoch(store, parent.get_volume(), lineage),
+                                      get_newest_epoch(store, child.id, child_lineage));
+  if (lineage.epochs().empty() || newest_epoch >= origin.epoch()) return false;
+  const bool has_lost_cells = parent.get_applied().index == 0 && child_header.checkpoint().index() != 0;
   // Every member had finished its migration at the split, so such a disk was none, or was rolled back.
-  return !has_child && !parent.get_disk().store.get_health().is_migrating;
+  return !contains_last_row(child_lineage, lineage) && !has_lost_cells && !store.get_health().is_migrating;
 }
 
 // The generation is random, because the store may still be deleting the files of an interrupted fork.
@@ -63,6 +77,7 @@ void ReplicaFork::fork_cells() {
   auto header = parse_stored<wire::ReplicaHeader>(parent_.make_header());
   header.set_generation(child_.generation);
   header.clear_staging();
+  header.clear_lineage();
   const std::string bytes = header.SerializeAsString();
   store_.fork_cells(parent_.get_cells().get_space(),
                     {.space = child_, .header = bytes, .applied_index = parent_.get_applied().index},

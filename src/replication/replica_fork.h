@@ -4,9 +4,9 @@
 
 namespace twinstore {
 
-// Whether `parent` is from before the split that `origin` describes, and the child's copy on the same disk,
-// which has `child_lineage`, is absent or the remainder of an interrupted fork.
-bool needs_fork(const Replica& parent, const wire::VolumeOrigin& origin, const wire::Lineage& child_lineage);
+// Whether all that the disk of `parent` has of both volumes is from before the split that `origin` describes,
+// and its copy of the `child` is absent or the remainder of an interrupted fork (S9).
+bool needs_fork(const Replica& parent, const wire::VolumeOrigin& origin, const StoredVolume& child);
 
 // Gives a replica's disk a copy of the volume that was split off, with the same cells, state, unapplied
 // entries and lineage. The lineage is written last, so a crash leaves a complete copy or one that
