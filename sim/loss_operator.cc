@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/disk_history.h"
+#include "cluster/failure_domains.h"
 #include "common/check.h"
 
 namespace twinstore::sim {
@@ -11,13 +12,13 @@ namespace {
 constexpr Duration kCheckInterval = 2s;
 
 bool has_single_survivor(const ClusterMap& map, const wire::VolumeConfig& config) {
-  std::set<std::string> groups;
+  std::vector<DiskId> reopened_disks;
   for (const wire::Member& member : config.members()) {
     const wire::DiskInfo& disk = map.get_disk(member.disk());
     if (disk.incarnation() == member.incarnation()) return false;
-    if (holds_data(disk, config)) groups.insert(disk.group());
+    if (holds_data(disk, config)) reopened_disks.push_back(disk.id());
   }
-  return groups.size() == 1;
+  return count_failure_domains(map, reopened_disks) == 1;
 }
 
 }  // namespace
@@ -29,11 +30,17 @@ void declare_lost(Client& client, const std::vector<std::string>& names,
   request.set_is_dry_run(true);
   client.call_admin<v1::ChangeResponse>(
       "DeclareLost", request, {},
-      [&client, request, done](const Result<v1::ChangeResponse>& evidence) mutable {
+      [&client, names, request, done](const Result<v1::ChangeResponse>& evidence) mutable {
         if (!evidence) return done(evidence);
         request.set_is_dry_run(false);
         request.set_confirmation_code(evidence->confirmation_code());
-        client.call_admin<v1::ChangeResponse>("DeclareLost", request, {}, done);
+        client.call_admin<v1::ChangeResponse>(
+            "DeclareLost", request, {}, [&client, names, done](Result<v1::ChangeResponse> response) {
+              // As the refusal advises, since recoveries may proceed between the two calls.
+              if (!response && response.error().message.ends_with("review it again"))
+                return declare_lost(client, names, done);
+              done(std::move(response));
+            });
       });
 }
 

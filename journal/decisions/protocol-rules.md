@@ -7,7 +7,7 @@ Comments in the code cite the labels. The tests in `tests/sim/` whose names begi
 
 | Label | Sequence without the rule | Rule |
 |---|---|---|
-| C1 | A and C commit a write while B is away. B rejoins, and A dies at once. B never restarted, so recovery believes its log and drops the write. | Recovery needs a trustworthy member of every configuration since the last entry that it found. The map keeps those configurations. |
+| C1 | A and C commit a write while B is away. B rejoins, and A dies at once. B never restarted, so recovery believes its log and drops the write. | Recovery needs a trustworthy member of every configuration since the last entry that it found. The map keeps those configurations. Reopened members are trustworthy only in two failure domains (M1). |
 | C2 | A former owner returns with an uncommitted entry, appends the new owner's later entries to it, and wins a recovery. | An entry counts only if the owner's lineage has its epoch at its index. |
 | C3 | A deposed owner still holds read leases while a successor commits: the successor's successor, an owner chosen by recovery, or one whose members lack the new map or have restarted and forgotten their grants. | No new owner serves until earlier grants have expired. Grants name a map revision, and a starting process assumes that it has just granted a lease. |
 | C4 | B is fenced, is rolled back, and acknowledges a delayed append of the former owner. | Messages name the disk's incarnation, which changes at every open. |

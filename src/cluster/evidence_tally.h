@@ -1,42 +1,31 @@
 #pragma once
 
-#include <optional>
-#include <string_view>
+#include <functional>
 
-#include "twinstore/wire/cluster.pb.h"
+#include "cluster/disk_history.h"
 
 namespace twinstore {
 
 enum class Evidence { kMissing, kSingleSurvivor, kSufficient };
 
-// Whether some members of one configuration vouch for every entry that it committed (C1). Recovery adds
-// the members by their replies; the controller adds them by their reports, to predict that result. Only a
-// member whose data an operator declared lost is not added.
-class EvidenceTally {
- public:
-  // Available, and still in the incarnation that the configuration names.
-  void add_unchanged_member() { is_sufficient_ = true; }
-
-  // Available in a later incarnation, so it may have been rolled back unnoticed. `disk` outlives the tally.
-  void add_reopened_member(const wire::DiskInfo& disk) {
-    is_sufficient_ |= reopened_group_ && *reopened_group_ != disk.group();
-    reopened_group_ = disk.group();
-  }
-
-  // Unavailable, failed or emptied. It may return with its data.
-  void add_awaited_member() { is_any_awaited_ = true; }
-
-  [[nodiscard]] bool has_available_member() const { return is_sufficient_ || reopened_group_; }
-
-  [[nodiscard]] Evidence get_evidence() const {
-    if (is_sufficient_) return Evidence::kSufficient;
-    return reopened_group_ && !is_any_awaited_ ? Evidence::kSingleSurvivor : Evidence::kMissing;
-  }
-
- private:
-  bool is_sufficient_ = false;
-  bool is_any_awaited_ = false;
-  std::optional<std::string_view> reopened_group_;
+// What is known of one member of a configuration.
+struct MemberObservation {
+  DataLocation location = DataLocation::kPresent;
+  // The incarnation in which its copy answers, or 0 if it does not.
+  Incarnation incarnation = 0;
 };
+
+struct EvidenceTally {
+  Evidence evidence = Evidence::kMissing;
+  bool has_available_member = false;
+};
+
+// Whether the members of `config` vouch for every entry that it committed (C1). A member does so alone while
+// it is in the incarnation that `config` names. Reopened members may have been rolled back unnoticed, so they
+// must span two failure domains, as a write does, unless all other members were declared lost.
+//
+// Recovery observes the members by their replies; the controller by their reports, to predict that result.
+EvidenceTally tally_evidence(const ClusterMap& map, const wire::VolumeConfig& config,
+                             const std::function<MemberObservation(const wire::Member&)>& observe_member);
 
 }  // namespace twinstore

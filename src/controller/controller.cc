@@ -301,9 +301,10 @@ void Controller::decide() {
   }
   // A routine revision would outdate the prepared one, and might still be committing when that is due.
   const bool is_routine_due = now >= next_plan_time_ && !failover_;
-  if (disks == planned_disks_ && !admin_calls_.empty() && !(is_routine_due && has_applied_call_since_plan_)) {
+  if (disks == planned_disks_ && !(is_routine_due && has_applied_call_since_plan_) &&
+      try_advance_admin_call(view)) {
     has_applied_call_since_plan_ = true;
-    return apply_admin_call(view);
+    return;
   }
   if (disks == planned_disks_ && !is_routine_due) return;
   if (auto update = plan_outline_merge(get_map(), std::exchange(offered_outline_, {})))
@@ -483,8 +484,13 @@ void Controller::handle_admin_call(PeerId sender, wire::AdminCall& call) {
         sender, call,
         make_error(ErrorCode::kResourceExhausted, "{} administrative changes are waiting", waiting_count));
   }
-  admin_calls_.push_back(
-      {sender, std::move(call), std::min(*expiry_time, runtime_.now() + kAdminCallTimeout)});
+  PendingAdminCall pending{sender, std::move(call), runtime_.now() + kAdminCallTimeout};
+  if (is_destructive_call(pending.call)) {
+    pending.barrier = {.time = runtime_.now()};
+    pending.deadline += get_evidence_timeout(timing_);
+  }
+  pending.deadline = std::min(pending.deadline, *expiry_time);
+  admin_calls_.push_back(std::move(pending));
 }
 
 void Controller::queue_read(PeerId sender, wire::AdminCall call, bool is_map_refreshed) {
@@ -564,13 +570,36 @@ void Controller::refuse_expired_admin_calls() {
   }
 }
 
-void Controller::apply_admin_call(const ClusterView& view) {
-  const bool is_audit = is_audit_call(admin_calls_.front().call);
+bool Controller::try_advance_admin_call(const ClusterView& view) {
+  for (size_t index = 0; index < admin_calls_.size(); ++index) {
+    std::optional<EvidenceBarrier>& barrier = admin_calls_[index].barrier;
+    if (!barrier) {
+      apply_admin_call(index, view);
+      return true;
+    }
+    if (barrier->revision == 0) {
+      barrier->revision = get_map().get_revision() + 1;
+      commit({}, [](Result<>) {});
+      return true;
+    }
+    if (get_map().get_revision() < barrier->revision) continue;
+    ClusterView fresh_view = view;
+    if (discard_earlier_evidence(get_map(), reports_, *barrier, fresh_view) ||
+        runtime_.now() >= barrier->time + get_evidence_timeout(timing_)) {
+      apply_admin_call(index, fresh_view);
+      return true;
+    }
+  }
+  return false;
+}
+
+void Controller::apply_admin_call(size_t index, const ClusterView& view) {
+  const bool is_audit = is_audit_call(admin_calls_[index].call);
   wire::MapUpdate update;
   std::vector<Completion<>> replies;
-  bool is_first = true;
+  size_t next_index = 0;
   for (PendingAdminCall& pending : std::exchange(admin_calls_, {})) {
-    if (!std::exchange(is_first, false) && !(is_audit && is_audit_call(pending.call))) {
+    if (next_index++ != index && !(is_audit && is_audit_call(pending.call))) {
       admin_calls_.push_back(std::move(pending));
     } else if (Completion<> reply = plan_admin_call(view, pending, update)) {
       replies.push_back(std::move(reply));

@@ -15,6 +15,7 @@
 #include "controller/controller_peers.h"
 #include "controller/degradation_timer.h"
 #include "controller/failure_detector.h"
+#include "controller/fresh_evidence.h"
 #include "controller/incident_recorder.h"
 #include "controller/map_writer.h"
 #include "controller/metadata_store.h"
@@ -55,6 +56,8 @@ class Controller : public PeerHandler {
     Time deadline{};
     // Of a read: the store has been asked for the latest map since the call arrived.
     bool is_map_refreshed = false;
+    // Of a destructive change. Its revision is 0 until this controller starts to commit it.
+    std::optional<EvidenceBarrier> barrier = std::nullopt;
   };
   struct ReadResponse {
     Result<std::string> bytes;
@@ -113,9 +116,11 @@ class Controller : public PeerHandler {
   // null if the call is already answered.
   Completion<> plan_admin_call(const ClusterView& view, const PendingAdminCall& pending,
                                wire::MapUpdate& update);
-  // Checks the oldest waiting change against the latest map, and commits it. Waiting audit events share one
-  // revision.
-  void apply_admin_call(const ClusterView& view);
+  // Takes the next step for the oldest change that need not wait for reports. Returns false if there is none.
+  bool try_advance_admin_call(const ClusterView& view);
+  // Checks the waiting change at `index` against the latest map, and commits it. Waiting audit events share
+  // one revision.
+  void apply_admin_call(size_t index, const ClusterView& view);
   void send_admin_reply(PeerId sender, const wire::AdminCall& call, Result<std::string> response);
 
   ControllerOptions options_;

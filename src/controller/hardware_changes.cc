@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/diverged_disk.h"
 #include "cluster/failure_domains.h"
 #include "cluster/health_findings.h"
 #include "cluster/outvoted_copy.h"
@@ -104,15 +105,18 @@ DiskList list_other_copies(const wire::VolumeInfo& volume, const ClusterView& vi
   return copies;
 }
 
-// Fails if a record volume has no working in-sync member, and one of `disks` may hold a former copy of it.
-// The map does not know the unlisted copies of a disk that has not reported since the members failed.
+// Fails if a record volume has no working in-sync member, and one of `disks` may hold a former copy of it, or
+// if one of `disks` has diverged.
 Result<> check_former_copies(const ClusterMap& map, const ClusterView& view, const std::set<DiskId>& disks) {
   for (const DiskId id : disks) {
     const wire::DiskInfo& disk = map.get_disk(id);
-    if (disk.incarnation() == 0 || is_fenced(disk, disk.uuid())) continue;
+    if (is_diverged_disk(disk)) {
+      return make_error(ErrorCode::kFailedPrecondition, "refused: disk {}: {}, and then declare it lost",
+                        disk.name(), kDivergedDiskReason);
+    }
     const auto is_at_risk = [&](const wire::VolumeInfo& volume) {
       return !is_commit_log(volume.id()) && list_working_in_sync_disks(view, volume).empty() &&
-             (!has_reported_copies(view, disk, volume) ||
+             (may_hide_copy(view, disk, volume) ||
               std::ranges::count(list_former_copies(map, view, volume), id, &wire::FormerCopy::disk) > 0);
     };
     const std::string problem = fmt::format(

@@ -15,6 +15,7 @@
 #include "common/text.h"
 #include "common/utc_time.h"
 #include "controller/admin_checks.h"
+#include "controller/fresh_evidence.h"
 #include "controller/member_evidence.h"
 #include "controller/revision_planner.h"
 #include "controller/salvage_sources.h"
@@ -73,7 +74,7 @@ class CopyEvidence {
   // Whether a recovery would trust the working copies.
   [[nodiscard]] bool has_evidence() const {
     return check_committing_configs([&](const wire::VolumeConfig& config) {
-      return tally_members(map_, view_, config).get_evidence() != Evidence::kMissing;
+      return tally_members(map_, view_, config).evidence != Evidence::kMissing;
     });
   }
 
@@ -162,13 +163,39 @@ Result<> check_copies_are_available(const ClusterMap& map, const ClusterView& vi
                       "refused: disk {} may return with data of volume {}; bring it back or declare it lost",
                       map.get_disk(returning_disk).name(), volume.id());
   }
+  // The map does not list a former member, so only a disk's own report shows that it has no copy.
+  std::vector<std::string> working_names;
+  std::vector<std::string> absent_names;
   for (const auto& [id, disk] : map.get_disks()) {
-    if (view.disks[id].condition >= DiskCondition::kSuspect && !has_reported_copies(view, disk, volume)) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "refused: disk {} has not reported its copies yet; repeat the command", disk.name());
+    if (!may_hide_copy(view, disk, volume)) continue;
+    const DiskView& state = view.disks[id];
+    if (state.condition >= DiskCondition::kSuspect || state.reason == kUnconfirmedDiskReason) {
+      working_names.push_back(disk.name());
+    } else if (!is_commit_log(volume.id())) {
+      absent_names.push_back(disk.name());
     }
   }
-  return {};
+  if (!absent_names.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "refused: these disks are out of service, and may hold a former copy of volume {}; "
+                      "bring them back or declare them lost: {}",
+                      volume.id(), fmt::join(absent_names, ", "));
+  }
+  if (working_names.empty()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "refused: disk {} has not reported its copies yet; repeat the command",
+                    summarize_names(working_names));
+}
+
+// A disk may have started on an empty mount point before it could report a former copy.
+void describe_absent_data(const ClusterMap& map, v1::ChangeResponse& response) {
+  for (const auto& [id, disk] : map.get_disks()) {
+    const auto is_absent = [&](const wire::DiskPeriod& period) { return period.uuid() != disk.uuid(); };
+    if (std::ranges::none_of(disk.earlier_periods(), is_absent)) continue;
+    response.add_evidence(fmt::format(
+        "disk {}: its directory had other data before; ANY FORMER COPY THERE IS DELETED IF IT RETURNS",
+        disk.name()));
+  }
 }
 
 // The working disk with the latest base; else one with part of the volume; else any.
@@ -252,6 +279,30 @@ Result<> add_salvage(const ClusterMap& map, const ClusterView& view, const wire:
   return {};
 }
 
+// The disks of the disk, node, machine or site `name`. A machine may have the name of one of its nodes, which
+// then stands for the whole machine, unless another of its nodes has a working disk.
+Result<std::set<DiskId>> select_lost_disks(const ClusterMap& map, const ClusterView& view,
+                                           const std::string& name) {
+  if (auto disk = select_disks(map, "disk", name)) return disk;
+  Result<std::set<DiskId>> node = select_disks(map, "node", name);
+  Result<std::set<DiskId>> machine = select_disks(map, "machine", name);
+  if (node && machine) {
+    if (!std::ranges::includes(*machine, *node)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} names both a node and another node's machine; name the disks", name);
+    }
+    const bool has_working_sibling = std::ranges::any_of(*machine, [&](DiskId disk) {
+      return !node->contains(disk) && (view.disks[disk].condition >= DiskCondition::kCutOff ||
+                                       view.disks[disk].reason == kUnconfirmedDiskReason);
+    });
+    return has_working_sibling ? node : machine;
+  }
+  if (node || machine) return node ? node : machine;
+  if (auto site = select_disks(map, "site", name)) return site;
+  return make_error(ErrorCode::kNotFound, "there is no disk, node, machine or site named {}",
+                    quote_text(name));
+}
+
 // Makes the empty `next_map` a copy of `map` with the disk and volume rows of `update`.
 Result<> apply_rows(const ClusterMap& map, const wire::MapUpdate& update, ClusterMap& next_map) {
   wire::MapUpdate rows = map.make_complete_update();
@@ -321,13 +372,8 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
                                 const v1::DeclareLostRequest& request) {
   std::set<DiskId> disks;
   for (const std::string& name : request.names()) {
-    auto selected = select_disks(map, "disk", name);
-    if (!selected) selected = select_disks(map, "node", name);
-    if (!selected) selected = select_disks(map, "machine", name);
-    if (!selected) selected = select_disks(map, "site", name);
-    if (!selected)
-      return make_error(ErrorCode::kNotFound, "there is no disk, node, machine or site named {}",
-                        quote_text(name));
+    Result<std::set<DiskId>> selected = select_lost_disks(map, view, name);
+    if (!selected) return tl::unexpected(selected.error());
     disks.merge(*selected);
   }
   if (disks.empty()) return make_error(ErrorCode::kInvalidArgument, "names is empty");
@@ -337,6 +383,10 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   for (const DiskId id : disks) {
     const wire::DiskInfo& disk = map.get_disk(id);
     wire::DiskInfo& row = *change.update.add_disks() = disk;
+    if (view.disks[id].reason == kUnconfirmedDiskReason) {
+      return make_error(ErrorCode::kFailedPrecondition, "refused: disk {} may be working; repeat the command",
+                        disk.name());
+    }
     if (view.disks[id].condition < DiskCondition::kCutOff) {
       change.response.add_evidence(fmt::format("disk {}: {}", disk.name(), view.disks[id].reason));
       fence_disk(row, "declared lost");
@@ -365,7 +415,14 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
       return !disks.contains(copy.disk()) || get_copy_disks(volume).contains(copy.disk()) ||
              locate_data(next_map.get_disk(copy.disk()), copy.revision()) != DataLocation::kLost;
     });
-    if (!has_copy_on(map, volume, disks) && retained_copies.empty()) continue;
+    std::vector<std::string> unreported_names;
+    for (const DiskId disk : disks) {
+      if (!is_commit_log(id) && may_hide_copy(view, map.get_disk(disk), volume) &&
+          !get_copy_disks(volume).contains(disk) &&
+          std::ranges::count(retained_copies, disk, &wire::FormerCopy::disk) == 0)
+        unreported_names.push_back(map.get_disk(disk).name());
+    }
+    if (!has_copy_on(map, volume, disks) && retained_copies.empty() && unreported_names.empty()) continue;
     if (volume.forced_recovery_revision() != 0 && evidence.is_covered(CopyState::kMayReturn)) {
       evidence.describe_volume(
           "MAY LOSE DATA; it restarts without any write that only the lost disks took before `controller "
@@ -387,6 +444,10 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
     for (const wire::FormerCopy& copy : retained_copies) {
       change.response.add_evidence(
           fmt::format("  {}: lost, retained as a former member", map.get_disk(copy.disk()).name()));
+    }
+    if (!unreported_names.empty()) {
+      change.response.add_evidence(
+          fmt::format("  {}: lost, may have held a former copy", fmt::join(unreported_names, ", ")));
     }
   }
   change.description =
@@ -431,6 +492,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
       return tl::unexpected(added.error());
     ids.insert(id);
   }
+  describe_absent_data(map, change.response);
   change.description = fmt::format("Accept the loss of acknowledged writes in {}: {}",
                                    format_volume_count(ids), summarize_volumes(ids));
   return check_confirmation(std::move(change), request);

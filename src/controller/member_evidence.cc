@@ -14,21 +14,13 @@ const wire::DiskInfo& get_next_row(const ClusterMap& map, const ClusterView& vie
 
 EvidenceTally tally_members(const ClusterMap& map, const ClusterView& view,
                             const wire::VolumeConfig& config) {
-  EvidenceTally tally;
-  for (const wire::Member& member : config.members()) {
+  return tally_evidence(map, config, [&](const wire::Member& member) {
     const DiskView& state = view.disks[member.disk()];
-    const wire::DiskInfo& disk = get_next_row(map, view, member.disk());
-    const DataLocation location = locate_data(disk, config);
-    if (location == DataLocation::kLost) continue;
-    if (location == DataLocation::kAbsent || state.condition < DiskCondition::kSuspect) {
-      tally.add_awaited_member();
-    } else if (member.incarnation() == state.incarnation) {
-      tally.add_unchanged_member();
-    } else {
-      tally.add_reopened_member(disk);
-    }
-  }
-  return tally;
+    const DataLocation location = locate_data(get_next_row(map, view, member.disk()), config);
+    const bool is_available =
+        location == DataLocation::kPresent && state.condition >= DiskCondition::kSuspect;
+    return MemberObservation{location, is_available ? state.incarnation : 0};
+  });
 }
 
 bool has_reported_copies(const ClusterView& view, const wire::DiskInfo& disk,
@@ -36,6 +28,10 @@ bool has_reported_copies(const ClusterView& view, const wire::DiskInfo& disk,
   const DiskView& state = view.disks[disk.id()];
   return state.report != nullptr && state.report->incarnation() == disk.incarnation() &&
          state.report_revision >= std::max(disk.incarnation_revision(), volume.config().revision());
+}
+
+bool may_hide_copy(const ClusterView& view, const wire::DiskInfo& disk, const wire::VolumeInfo& volume) {
+  return disk.incarnation() != 0 && !is_fenced(disk, disk.uuid()) && !has_reported_copies(view, disk, volume);
 }
 
 const wire::DiskInventory::Copy* find_unlisted_copy(const ClusterView& view, const wire::DiskInfo& disk,

@@ -16,6 +16,9 @@ EvidenceTally tally_members(const ClusterMap& map, const ClusterView& view, cons
 // Whether the current report of `disk` would show an unlisted copy of `volume`.
 bool has_reported_copies(const ClusterView& view, const wire::DiskInfo& disk, const wire::VolumeInfo& volume);
 
+// Whether `disk` may hold a usable copy of `volume` that neither the map nor a current report shows.
+bool may_hide_copy(const ClusterView& view, const wire::DiskInfo& disk, const wire::VolumeInfo& volume);
+
 // Null unless the current report of `disk` has one.
 const wire::DiskInventory::Copy* find_unlisted_copy(const ClusterView& view, const wire::DiskInfo& disk,
                                                     const wire::VolumeInfo& volume);

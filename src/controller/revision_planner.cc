@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/diverged_disk.h"
 #include "cluster/health_findings.h"
 #include "cluster/outvoted_copy.h"
 #include "cluster/site_condition.h"
@@ -94,6 +95,12 @@ void plan_disk(const ClusterMap& map, const wire::DiskInfo& disk, const DiskView
   }
   if (view.is_full && !disk.is_full())
     events.add_name("DISKS_FULL", "Disks that take no more data", disk.name());
+  if (is_diverged_disk(row) && !is_diverged_disk(disk)) {
+    events.add_name(
+        "DISKS_DIVERGED",
+        "Disks that are kept closed, because they hold acknowledged writes that a recovery has lost",
+        disk.name());
+  }
   if (state == disk.state()) return;
   if (state == wire::DISK_STATE_UP) {
     events.add_name("DISKS_UP", "Disks up", disk.name());

@@ -100,14 +100,14 @@ bool is_recovery_possible(const PlanContext& context, const wire::VolumeInfo& vo
     EvidenceTally tally = tally_members(context.map, context.view, config);
     if (std::ranges::any_of(config.members(),
                             std::bind_front(is_log_in_memory, std::cref(context), volume.id())))
-      tally.add_unchanged_member();
+      tally = {Evidence::kSufficient, true};
     // A configuration in one disk group committed nothing (C11), but its members may hold all earlier
     // entries.
     if (!can_commit(context.map, config)) {
-      if (tally.has_available_member() && !is_history_full) return true;
+      if (tally.has_available_member && !is_history_full) return true;
       continue;
     }
-    if (tally.get_evidence() == Evidence::kMissing) return false;
+    if (tally.evidence == Evidence::kMissing) return false;
     if (!is_history_full) return true;
   }
   return true;

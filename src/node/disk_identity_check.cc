@@ -1,11 +1,27 @@
 #include "node/disk_identity_check.h"
 
+#include <algorithm>
+
 #include "cluster/disk_history.h"
 
 namespace twinstore {
+namespace {
+
+// Whether an operator has declared all members of some volume lost. Its salvage needs every copy.
+bool has_volume_without_members(const ClusterMap& map) {
+  return std::ranges::any_of(map.get_volumes(), [&](const auto& entry) {
+    return std::ranges::all_of(entry.second.config().members(), [&](const wire::Member& member) {
+      return locate_data(map.get_disk(member.disk()), entry.second.config()) == DataLocation::kLost;
+    });
+  });
+}
+
+}  // namespace
 
 DiskIdentityCheck::DiskIdentityCheck(const ClusterMap& map, DiskId disk)
-    : label_{map.get_settings().cluster_id(), disk}, row_(map.get_disk(disk)) {
+    : label_{map.get_settings().cluster_id(), disk},
+      row_(map.get_disk(disk)),
+      is_diverged_(is_diverged_disk(row_) && !has_volume_without_members(map)) {
   for (const auto& [id, row] : map.get_disks()) {
     disk_names_[id] = row.name();
     if (!row.uuid().empty()) disks_by_uuid_[row.uuid()] = id;
@@ -19,6 +35,7 @@ Result<> DiskIdentityCheck::operator()(const DiskIdentity& identity) const {
   if (const auto refusal = find_refusal(identity))
     return make_error(ErrorCode::kPermissionDenied, "{}", *refusal);
   if (holds_fenced_data(identity)) return tl::unexpected(make_fenced_disk_error());
+  if (is_diverged_ && identity.uuid == row_.uuid()) return tl::unexpected(make_diverged_disk_error());
   return {};
 }
 

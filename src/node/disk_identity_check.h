@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/cluster_map.h"
+#include "cluster/diverged_disk.h"
 #include "storage/disk_claim.h"
 
 namespace twinstore {
@@ -13,13 +14,17 @@ inline Error make_fenced_disk_error() {
   return {ErrorCode::kFailedPrecondition, "its data was replaced or declared lost; mount an empty disk"};
 }
 
+inline Error make_diverged_disk_error() {
+  return {ErrorCode::kPermissionDenied, std::string(kDivergedDiskReason)};
+}
+
 // Decides whether a directory may be opened as one disk of the map. It copies what it needs of the map, so
 // any thread may call it.
 class DiskIdentityCheck {
  public:
   DiskIdentityCheck(const ClusterMap& map, DiskId disk);
 
-  // Fails with kPermissionDenied if the directory holds some other disk.
+  // Fails with kPermissionDenied if the directory holds some other disk, or diverged data.
   Result<> operator()(const DiskIdentity& identity) const;
 
  private:
@@ -29,6 +34,8 @@ class DiskIdentityCheck {
 
   DiskLabel label_;
   wire::DiskInfo row_;
+  // The data with the UUID of `row_` must stay closed.
+  bool is_diverged_;
   std::map<DiskId, std::string> disk_names_;
   std::map<std::string, DiskId> disks_by_uuid_;
   std::set<std::string> fenced_uuids_;

@@ -102,6 +102,7 @@ std::optional<Error> DiskSet::find_error(DiskId id, const Slot& slot) const {
       (!slot.is_attached && is_fenced_by_wildcard(*row, slot.opened))) {
     return make_fenced_disk_error();
   }
+  if (slot.is_attached && *slot.has_diverged_copy) return make_diverged_disk_error();
   if (auto message = slot.opened.store->get_health().error)
     return Error{ErrorCode::kUnavailable, std::move(*message)};
   return std::nullopt;
@@ -129,7 +130,9 @@ void DiskSet::attach_registered_disks(Listener& listener, MapFollower& follower)
   store_outline(follower);
   for (const DiskId id : new_disks) {
     Slot& slot = slots_.at(id);
-    listener.attach_disk({id, slot.incarnation, *slot.opened.store}, std::move(slot.opened.volumes));
+    const LocalDisk disk{id, slot.incarnation, *slot.opened.store};
+    slot.has_diverged_copy = disk.has_diverged_copy;
+    listener.attach_disk(disk, std::move(slot.opened.volumes));
   }
 }
 

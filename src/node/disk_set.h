@@ -50,8 +50,10 @@ class DiskSet {
     uint64_t outline_digest = 0;
     bool is_opening = false;
     bool is_attached = false;
+    // See LocalDisk.
+    std::shared_ptr<const bool> has_diverged_copy;
     std::string error;
-    // `error` is about which disk the directory holds, not about the device.
+    // `error` is about the data that the directory holds, not about the device.
     bool is_refused = false;
     Time reopen_time{};
     Duration reopen_delay{};

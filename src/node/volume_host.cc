@@ -65,13 +65,14 @@ void VolumeHost::attach_disk(LocalDisk disk, std::vector<StoredVolume> volumes) 
   disks_.emplace(disk.id, disk);
   retained_logs_.remove_disk(disk.id);
   const Time now = context_.runtime.now();
-  std::map<VolumeId, Time> return_times = std::exchange(full_disk_return_times_[disk.id], {});
+  std::map<VolumeId, UnlistedCopy> copies = std::exchange(full_disk_copies_[disk.id], {});
   for (const StoredVolume& stored : volumes) {
     if (is_scratch_volume(stored.id)) {
       disk.store.remove_volume(stored.id);
     } else if (context_.map.find_volume(stored.id) != nullptr) {
       add_copy(disk, stored);
-      unlisted_copies_[{stored.id, disk.id}] = {now, return_times.try_emplace(stored.id, now).first->second};
+      unlisted_copies_[{stored.id, disk.id}] =
+          copies.try_emplace(stored.id, UnlistedCopy{now, now}).first->second;
     } else {
       unknown_volumes_[disk.id].emplace(stored.id, stored);
     }
@@ -85,8 +86,7 @@ void VolumeHost::detach_disk(DiskId disk) {
   unknown_volumes_.erase(disk);
   if (const wire::DiskInfo* row = context_.map.find_disk(disk); row != nullptr && row->is_full()) {
     for (const auto& [key, copy] : unlisted_copies_) {
-      if (key.second == disk && copy.return_time)
-        full_disk_return_times_[disk][key.first] = *copy.return_time;
+      if (key.second == disk && copy.return_time) full_disk_copies_[disk][key.first] = copy;
     }
   }
   for (auto entry = all_copies_.begin(); entry != all_copies_.end();) {
@@ -136,26 +136,49 @@ bool VolumeHost::has_confirmed_copy(VolumeId volume, Time min_evidence_time) con
   });
 }
 
+void VolumeHost::request_history(VolumeId volume) {
+  const wire::VolumeInfo& row = context_.map.get_volume(volume);
+  for (const wire::Member& member : row.config().members()) {
+    if (is_working_copy(context_.map, row, member)) send_seal(context_, row, member.disk());
+  }
+}
+
+void VolumeHost::handle_seal_reply(const wire::SealReply& reply) {
+  if (auto* owner = find_owner(reply.volume())) owner->get_replication().handle_seal_reply(reply);
+  const wire::VolumeInfo* row = context_.map.find_volume(reply.volume());
+  if (row == nullptr || reply.epoch() != row->config().epoch() || reply.has_salvage_read()) return;
+  const wire::Member* member = find_member(row->config(), reply.disk());
+  if (member == nullptr || !member->is_in_sync() || member->incarnation() != reply.incarnation()) return;
+  for (auto entry = unlisted_copies_.lower_bound({reply.volume(), 0});
+       entry != unlisted_copies_.end() && entry->first.first == reply.volume(); ++entry)
+    entry->second.history = reply.lineage();
+  for (auto& [disk, copies] : full_disk_copies_) {
+    if (const auto copy = copies.find(reply.volume()); copy != copies.end())
+      copy->second.history = reply.lineage();
+  }
+}
+
 bool VolumeHost::try_delete_copy(VolumeId volume, DiskId disk) {
   if (forks_.is_waiting(volume, disk) && !(forks_.is_forking(volume, disk) && can_skip_fork(volume, disk)))
     return false;
   const wire::DiskInfo& row = context_.map.get_disk(disk);
   const Time now = context_.runtime.now();
-  const auto [entry, is_new] =
-      unlisted_copies_.try_emplace({volume, disk}, UnlistedCopy{.unlisted_time = now});
-  UnlistedCopy& copy = entry->second;
+  UnlistedCopy& copy =
+      unlisted_copies_.try_emplace({volume, disk}, UnlistedCopy{.unlisted_time = now}).first->second;
   if (!copy.return_time && has_disk_evidence(disk, copy.unlisted_time)) copy.return_time = now;
-  // A copy that moves off a disk in service has no return to wait for.
-  const std::optional<Time> min_evidence_time =
-      is_new && row.state() == wire::DISK_STATE_UP ? Time::min() : copy.return_time;
   // The merge of the outline may request the disk's inventory again.
   if (map_follower_.find_unmerged_outline() != nullptr || row.inventory_revision() != 0) return false;
   // A former copy of a commit log holds records that were released since, which must not apply again.
-  const auto is_confirmed = [&](VolumeId dependent) {
-    return min_evidence_time && has_confirmed_copy(dependent, *min_evidence_time);
-  };
-  if (!is_commit_log(volume) && !std::ranges::all_of(list_dependent_volumes(volume, disk), is_confirmed))
-    return false;
+  if (!is_commit_log(volume)) {
+    if (!copy.history) request_history(volume);
+    const auto is_confirmed = [&](VolumeId dependent) {
+      return has_confirmed_copy(dependent, *copy.return_time);
+    };
+    if (!copy.history ||
+        !find_copy(volume, disk)->get_replication().get_history_check().try_accept_history(*copy.history) ||
+        !copy.return_time || !std::ranges::all_of(list_dependent_volumes(volume, disk), is_confirmed))
+      return false;
+  }
   TWINSTORE_PROBE("node.remove_copy");
   // An interrupted fork may have written to them.
   for (const VolumeId child : forks_.list_pending_children(volume, disk))
@@ -351,10 +374,7 @@ void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
       }
       return;
     case wire::PeerMessage::kSealReply:
-      if (auto* owner = find_owner(message.seal_reply().volume())) {
-        owner->get_replication().handle_seal_reply(message.seal_reply());
-      }
-      return;
+      return handle_seal_reply(message.seal_reply());
     case wire::PeerMessage::kFetch:
       return handle_fetch(sender, message.fetch());
     case wire::PeerMessage::kFetchReply:

@@ -50,7 +50,9 @@ class VolumeHost final : public DiskSet::Listener {
     // When this node learned that the map does not list the copy.
     Time unlisted_time;
     // When the copy's disk was first seen working after that. A member must have worked even later.
-    std::optional<Time> return_time;
+    std::optional<Time> return_time = std::nullopt;
+    // The lineage that an in-sync member has sent since.
+    std::optional<wire::Lineage> history = std::nullopt;
   };
 
   void add_copy(const LocalDisk& disk, const StoredVolume& stored);
@@ -73,6 +75,9 @@ class VolumeHost final : public DiskSet::Listener {
   // `min_evidence_time`. The map alone lacks recent failures, and is outdated while this node replays
   // missed revisions.
   [[nodiscard]] bool has_confirmed_copy(VolumeId volume, Time min_evidence_time) const;
+  // Asks the working in-sync members of `volume` for their lineages.
+  void request_history(VolumeId volume);
+  void handle_seal_reply(const wire::SealReply& reply);
   // For a copy that the map does not list. Returns false if it is retained.
   bool try_delete_copy(VolumeId volume, DiskId disk);
   // Lets new owners serve when a former owner's lease expires, not at the next tick.
@@ -97,9 +102,9 @@ class VolumeHost final : public DiskSet::Listener {
   std::map<std::pair<VolumeId, DiskId>, std::unique_ptr<HostedVolume>> all_copies_;
   // Those that the map does not list.
   std::map<std::pair<VolumeId, DiskId>, UnlistedCopy> unlisted_copies_;
-  // The `return_time` of the unlisted copies of each detached full disk. Such a disk may stay open only if it
-  // frees space at once, so the evidence since its previous attachment counts.
-  std::map<DiskId, std::map<VolumeId, Time>> full_disk_return_times_;
+  // The unlisted copies of each detached full disk. Such a disk may stay open only if it frees space at once,
+  // so the evidence since its previous attachment counts.
+  std::map<DiskId, std::map<VolumeId, UnlistedCopy>> full_disk_copies_;
   // Stored volumes that a forced recovery has dropped from the map. Their data stays until a map outline
   // restores them, or a new volume with the same id gets a copy on that disk.
   std::map<DiskId, std::map<VolumeId, StoredVolume>> unknown_volumes_;

@@ -78,6 +78,8 @@ struct LocalDisk {
   Incarnation incarnation;
   DiskStore& store;
   std::shared_ptr<ReadBacklog> read_backlog = std::make_shared<ReadBacklog>();
+  // Set by HistoryCheck. The node then closes the disk.
+  std::shared_ptr<bool> has_diverged_copy = std::make_shared<bool>(false);
 };
 
 }  // namespace twinstore

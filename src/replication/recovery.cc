@@ -17,8 +17,22 @@ constexpr Duration kLiveDiskWait = 1s;
 
 }  // namespace
 
-Recovery::Recovery(const NodeContext& context, Replica& replica, GapFetcher& fetcher)
-    : context_(context), replica_(replica), fetcher_(fetcher), start_time_(context.runtime.now()) {}
+void send_seal(const NodeContext& context, const wire::VolumeInfo& volume, DiskId disk) {
+  wire::PeerMessage message;
+  message.set_required_revision(volume.config().revision());
+  message.mutable_seal()->set_volume(volume.id());
+  message.mutable_seal()->set_epoch(volume.config().epoch());
+  message.mutable_seal()->set_disk(disk);
+  context.send_to_disk(disk, Lane::kData, std::move(message));
+}
+
+Recovery::Recovery(const NodeContext& context, Replica& replica, GapFetcher& fetcher,
+                   HistoryCheck& history_check)
+    : context_(context),
+      replica_(replica),
+      fetcher_(fetcher),
+      history_check_(history_check),
+      start_time_(context.runtime.now()) {}
 
 bool Recovery::is_sealed(DiskId disk) const {
   const auto reply = replies_.find(disk);
@@ -41,16 +55,10 @@ void Recovery::tick() {
   const bool needs_fresh_replies = would_waste_snapshot();
   next_seal_time_ = now + (needs_fresh_replies ? kLiveDiskWait : kSealInterval);
   const wire::VolumeInfo& volume = context_.map.get_volume(replica_.get_volume());
-  const wire::VolumeConfig& config = volume.config();
   for (const DiskId disk : get_copy_disks(volume)) {
     if (is_sealed(disk) && !needs_fresh_replies) continue;
     if (context_.leases.get_unreachable_duration(context_.map.get_disk(disk).node()) > 0ns) continue;
-    wire::PeerMessage message;
-    message.set_required_revision(config.revision());
-    message.mutable_seal()->set_volume(replica_.get_volume());
-    message.mutable_seal()->set_epoch(config.epoch());
-    message.mutable_seal()->set_disk(disk);
-    context_.send_to_disk(disk, Lane::kData, std::move(message));
+    send_seal(context_, volume, disk);
   }
   choose_history();
 }
@@ -79,13 +87,15 @@ void Recovery::choose_history() {
     return;
   }
   if (verdict.winner->last_epoch() < volume.salvage_epoch()) return start_salvage(volume, *verdict.winner);
+  wire::Lineage history = extend_lineage(verdict.winner->lineage(), verdict.winner->last_index(),
+                                         volume.config().epoch(), get_epoch_nonce(volume.config()));
+  if (!history_check_.try_accept_history(history)) return;
   TWINSTORE_PROBE("recovery.choose_history");
   if (verdict.uses_single_survivor) TWINSTORE_PROBE("recovery.use_single_survivor");
   uses_single_survivor_ = verdict.uses_single_survivor;
   chosen_position_ = get_last_position(*verdict.winner);
   last_index_ = verdict.winner->last_index();
-  replica_.adopt_lineage(extend_lineage(verdict.winner->lineage(), *last_index_, volume.config().epoch(),
-                                        get_epoch_nonce(volume.config())));
+  replica_.adopt_lineage(std::move(history));
   update_sources();
 }
 

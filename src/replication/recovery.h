@@ -3,16 +3,20 @@
 #include <map>
 
 #include "replication/gap_fetcher.h"
+#include "replication/history_check.h"
 #include "replication/replica.h"
 #include "replication/salvage.h"
 
 namespace twinstore {
 
+// Asks `disk` for a wire::SealReply of the volume's current epoch.
+void send_seal(const NodeContext& context, const wire::VolumeInfo& volume, DiskId disk);
+
 // Run by an owner that is not in sync, for one epoch: seals the other copies, finds a history that holds
 // every committed entry, and assembles it in the local replica. Without enough evidence it waits.
 class Recovery {
  public:
-  Recovery(const NodeContext& context, Replica& replica, GapFetcher& fetcher);
+  Recovery(const NodeContext& context, Replica& replica, GapFetcher& fetcher, HistoryCheck& history_check);
 
   void handle_reply(const wire::SealReply& reply);
   void tick();
@@ -37,6 +41,7 @@ class Recovery {
   const NodeContext& context_;
   Replica& replica_;
   GapFetcher& fetcher_;
+  HistoryCheck& history_check_;
   const Time start_time_;
   Time next_seal_time_{};
   std::map<DiskId, wire::SealReply> replies_;

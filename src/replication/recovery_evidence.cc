@@ -4,9 +4,9 @@
 
 #include "cluster/disk_history.h"
 #include "cluster/evidence_tally.h"
+#include "cluster/failure_domains.h"
 #include "cluster/generation.h"
 #include "replication/lineage.h"
-#include "replication/write_set.h"
 
 namespace twinstore {
 namespace {
@@ -33,25 +33,17 @@ bool is_last_entry_untrusted(const ClusterMap& map, const wire::VolumeInfo& volu
 Evidence weigh_evidence(const ClusterMap& map, const wire::VolumeConfig& config,
                         const std::map<DiskId, wire::SealReply>& replies) {
   if (config.owner() == 0) return Evidence::kSufficient;
-  if (get_write_durability(map, config) == v1::DURABILITY_UNSPECIFIED) {
+  if (!can_commit(map, config))
     return may_still_serve_reads(map, config, replies) ? Evidence::kMissing : Evidence::kSufficient;
-  }
-  EvidenceTally tally;
-  for (const wire::Member& member : config.members()) {
+  const auto observe_member = [&](const wire::Member& member) {
     const wire::DiskInfo& disk = map.get_disk(member.disk());
     const auto reply = replies.find(member.disk());
-    const DataLocation location = locate_data(disk, config);
     const Incarnation incarnation = reply == replies.end() ? 0 : reply->second.incarnation();
-    if (incarnation == member.incarnation()) {
-      tally.add_unchanged_member();
-    } else if (location == DataLocation::kPresent && incarnation == disk.incarnation()) {
-      // Only a registered incarnation has been compared with the disk's write checkpoint.
-      tally.add_reopened_member(disk);
-    } else if (location != DataLocation::kLost) {
-      tally.add_awaited_member();
-    }
-  }
-  return tally.get_evidence();
+    // Only a registered incarnation has been compared with the disk's write checkpoint.
+    const bool is_registered = incarnation == member.incarnation() || incarnation == disk.incarnation();
+    return MemberObservation{locate_data(disk, config), is_registered ? incarnation : 0};
+  };
+  return tally_evidence(map, config, observe_member).evidence;
 }
 
 // A forced recovery loses the member lists of the latest configurations, so every copy has to reply.

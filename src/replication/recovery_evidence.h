@@ -29,9 +29,8 @@ std::optional<LogRun> find_logged_run(const wire::SealReply& reply, const wire::
                                       LogIndex index);
 
 // Every committed entry is on all members of the configuration that committed it. So the highest last
-// entry covers them all if, for each configuration from that entry's epoch on, some member's reply can be
-// trusted (C1): one that was never reopened, or two in different disk groups, since either one may have
-// been rolled back unnoticed.
+// entry covers them all if, for each configuration from that entry's epoch on, the members' replies
+// suffice for tally_evidence().
 RecoveryVerdict judge_recovery_evidence(const ClusterMap& map, const wire::VolumeInfo& volume,
                                         const std::map<DiskId, wire::SealReply>& replies);
 

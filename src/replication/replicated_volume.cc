@@ -25,7 +25,8 @@ ReplicatedVolume::ReplicatedVolume(const NodeContext& context, LocalDisk disk, c
       listener_(std::move(listener)),
       replica_(context.runtime, disk, stored, state_machine),
       fetch_server_(context, replica_),
-      fetcher_(context, replica_) {}
+      fetcher_(context, replica_),
+      history_check_(context, replica_, [this] { resume_held_append(); }) {}
 
 void ReplicatedVolume::apply_map() {
   const wire::VolumeConfig& config = get_info().config();
@@ -58,7 +59,8 @@ void ReplicatedVolume::apply_map() {
   mirror_.reset();
   are_leases_released_ = false;
   if (is_owner_) {
-    if (!member->is_in_sync()) recovery_ = std::make_unique<Recovery>(context_, replica_, fetcher_);
+    if (!member->is_in_sync())
+      recovery_ = std::make_unique<Recovery>(context_, replica_, fetcher_, history_check_);
     advance_ownership();
   } else if (is_member) {
     stream_ = std::make_unique<MemberStream>(context_, replica_, config);
@@ -108,10 +110,18 @@ Mirror* ReplicatedVolume::find_readable_mirror() const {
 
 void ReplicatedVolume::handle_append(wire::Append& append) {
   if (stream_ && append.epoch() == epoch_ && append.incarnation() == replica_.get_disk().incarnation) {
+    if (append.has_lineage() && !is_in_sync_ && !history_check_.try_accept_history(append.lineage())) {
+      held_append_ = append;
+      return;
+    }
     stream_->handle_append(append);
   } else {
     TWINSTORE_PROBE("member.reject_fenced_append");
   }
+}
+
+void ReplicatedVolume::resume_held_append() {
+  if (std::optional<wire::Append> append = std::exchange(held_append_, std::nullopt)) handle_append(*append);
 }
 
 void ReplicatedVolume::handle_ack(const wire::AppendAck& ack) {

@@ -35,6 +35,7 @@ class ReplicatedVolume {
   void tick();
 
   [[nodiscard]] Replica& get_replica() { return replica_; }
+  [[nodiscard]] HistoryCheck& get_history_check() { return history_check_; }
   [[nodiscard]] bool is_owner() const { return is_owner_; }
   [[nodiscard]] bool is_in_sync() const { return is_in_sync_; }
   // The mirror of an owner that holds every committed entry, and beside which no other commits one unnoticed.
@@ -45,6 +46,7 @@ class ReplicatedVolume {
 
  private:
   void update_resync_sources();
+  void resume_held_append();
   // Whether this copy was the sole in-sync member, was reopened, and has shown that it still has every
   // committed entry. It then counts as in sync without a commit, so that it serves reads and a recovery waits
   // for it (L17).
@@ -58,6 +60,9 @@ class ReplicatedVolume {
   Replica replica_;
   FetchServer fetch_server_;
   GapFetcher fetcher_;
+  HistoryCheck history_check_;
+  // The start of the owner's stream, while `history_check_` reads the log.
+  std::optional<wire::Append> held_append_;
   Epoch epoch_ = 0;
   bool is_owner_ = false;
   bool is_in_sync_ = false;
