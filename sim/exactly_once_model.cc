@@ -393,26 +393,16 @@ class TransactionChecker {
   const Duration retention_;
 };
 
-// From when `restore` may rely on having written `key`. An earlier run's write is void once another restore
-// has replaced it.
-Time find_restore_start(const Model& model, const Model::Restore& restore, const std::string& key) {
-  const std::string keyspace(get_keyspace_name(key));
-  if (!restore.finished_keyspaces.contains(keyspace)) return restore.start;
-  Time start = restore.first_run_start;
-  for (const Model::Restore& other : model.restores) {
-    if (other.restored_values && other.end < restore.start && other.range.contains(key) &&
-        !other.finished_keyspaces.contains(keyspace))
-      start = std::max(start, other.start);
-  }
-  return start;
-}
-
-Violation check_restore(const Model& model, const Replay& replay, const Model::Restore& restore) {
+Violation check_restore(const Replay& replay, const Model::Restore& restore) {
   for (const auto& [key, transaction] : replay.key_transactions) {
-    if (!restore.restored_values || !restore.range.contains(key)) continue;
+    const auto contains_key = [&](const KeyRange& range) { return range.contains(key); };
+    if (!restore.restored_values || !contains_key(restore.range) ||
+        std::ranges::any_of(restore.ceded_ranges, contains_key))
+      continue;
+    const bool is_skipped = restore.finished_keyspaces.contains(std::string(get_keyspace_name(key)));
     const auto found = restore.restored_values->find(key);
     const int64_t expected_value = found == restore.restored_values->end() ? 0 : found->second;
-    if (replay.has_record_within(key, find_restore_start(model, restore, key), restore.end,
+    if (replay.has_record_within(key, is_skipped ? restore.first_run_start : restore.start, restore.end,
                                  [&](Record record) { return record.value == expected_value; }))
       continue;
     return fmt::format("the restore from {:.6f} s succeeded, but {:.40} never had the backup's value {}",
@@ -464,7 +454,7 @@ Violation ExactlyOnceModel::find_violation(const std::vector<LoggedCommit>& comm
       return fmt::format("{}: {}", transactions[index].get_name(), *violation);
   }
   for (const Restore& restore : restores) {
-    if (Violation violation = check_restore(*this, replay, restore)) return violation;
+    if (Violation violation = check_restore(replay, restore)) return violation;
   }
   return std::nullopt;
 }

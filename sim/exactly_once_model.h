@@ -89,9 +89,11 @@ class ExactlyOnceModel {
     bool may_leave_uncertainty = false;
     // Set if the restore itself succeeded and replaces existing records: the backup's values in `range`.
     std::optional<std::map<std::string, int64_t>> restored_values;
-    // It has left these to an unfinished run with the same backup and keys, the first of which started then.
+    // It has left these to the earlier runs of its job, the first of which started then.
     std::set<std::string> finished_keyspaces = {};
     Time first_run_start = start;
+    // Of a rerun: other jobs may have finished these keys since the first run, and it then leaves them alone.
+    std::vector<KeyRange> ceded_ranges = {};
   };
 
   struct Read {

@@ -104,10 +104,12 @@ void RestoreOperator::start_random_restores() {
   }
 }
 
-void RestoreOperator::start_restore(const Backup& backup, const v1::ScanRequest& selection) {
+void RestoreOperator::start_restore(const Backup& backup, const v1::ScanRequest& selection,
+                                    std::string job_id) {
+  if (job_id.empty()) job_id = fmt::format("job{}", runs_.size());
   ExactlyOnceModel::Restore& restore =
       model_.restores.emplace_back(KeyRange::from_bounds(selection), world_.now());
-  const RestoreRun& run = runs_.emplace_back(backup, selection, restore);
+  const RestoreRun& run = runs_.emplace_back(backup, selection, std::move(job_id), restore);
   BlockingProcess& process =
       start_process("restore", [this, &run](Client& client) { return run_restore(client, run); });
   if (is_stopped_ || !random_.draw_chance(0.3)) return;
@@ -123,7 +125,7 @@ void RestoreOperator::start_restore(const Backup& backup, const v1::ScanRequest&
     TWINSTORE_PROBE("sim.restore_crashed");
     world_.trace("FAULT crash of {}", machine.get_name());
     process.crash();
-    if (!is_stopped_ && random_.draw_chance(0.7)) start_restore(run.backup, run.selection);
+    if (!is_stopped_ && random_.draw_chance(0.7)) start_restore(run.backup, run.selection, run.job_id);
   });
 }
 
@@ -139,19 +141,19 @@ Result<> RestoreOperator::run_restore(Client& client, const RestoreRun& run) {
       });
 
   for (const RestoreRun& other : runs_) {
-    if (&other.backup == &run.backup && other.restore.end == Time::max() &&
-        other.restore.range == run.restore.range)
+    if (other.job_id == run.job_id)
       run.restore.first_run_start = std::min(run.restore.first_run_start, other.restore.start);
   }
 
   const Result<Repository> repository = Repository::open_existing(run.backup.path, /*key_file=*/"");
   if (!repository) return tl::unexpected(repository.error());
-  const Result<RestoreSource> source = open_snapshot_source(*repository, run.selection);
+  Result<RestoreSource> source = open_snapshot_source(*repository, run.selection);
   if (!source) return tl::unexpected(source.error());
+  source->description.set_job_id(run.job_id);
   BlockingClient blocking_client(client);
   const BackupObserver observer = make_observer(world_);
   const Result<RestoreCounts> counts =
-      compare_backup(blocking_client, kCallOptions, *source, existing, observer)
+      compare_backup(blocking_client, kCallOptions, *source, observer)
           .and_then([&](const RestoreCounts& comparison) {
             return restore_backup(blocking_client, kCallOptions, *source, existing, comparison, observer);
           });
@@ -160,6 +162,11 @@ Result<> RestoreOperator::run_restore(Client& client, const RestoreRun& run) {
   TWINSTORE_PROBE("sim.restore_succeeded");
   run.restore.end = world_.now();
   run.restore.finished_keyspaces = {counts->finished_keyspaces().begin(), counts->finished_keyspaces().end()};
+  for (const RestoreRun& other : runs_) {
+    if (run.restore.first_run_start < run.restore.start && other.job_id != run.job_id &&
+        other.restore.end >= run.restore.first_run_start)
+      run.restore.ceded_ranges.push_back(other.restore.range);
+  }
   for (ExactlyOnceModel::Restore& other : model_.restores) {
     if (is_repeating_ && contains_range(run.restore.range, other.range))
       other.end = std::min(other.end, world_.now());

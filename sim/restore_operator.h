@@ -41,13 +41,15 @@ class RestoreOperator {
   struct RestoreRun {
     const Backup& backup;
     v1::ScanRequest selection;
+    std::string job_id;
     ExactlyOnceModel::Restore& restore;
   };
 
   void schedule_step();
   void start_backup(const std::string& prefix);
   void start_random_restores();
-  void start_restore(const Backup& backup, const v1::ScanRequest& selection);
+  // An empty `job_id` starts a new job.
+  void start_restore(const Backup& backup, const v1::ScanRequest& selection, std::string job_id = "");
   Result<> run_restore(Client& client, const RestoreRun& run);
   BlockingProcess& start_process(std::string_view kind, std::function<Result<>(Client&)> program);
 

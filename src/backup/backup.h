@@ -36,27 +36,37 @@ struct RestoreOptions {
   // The caller adds those that the cluster lacks, after compare_backup() has taken them as empty. Records of
   // any other missing keyspace fail the restore.
   std::set<std::string, std::less<>> added_keyspaces;
-  // If set, runs just before keyspaces take writes again, with those that will not yet.
-  std::function<Result<>(const std::set<std::string>& unfinished_keyspaces)> prepare_service;
+  // If set, runs just before keys take writes again, with the id of their restore. A run without any restore
+  // calls it once, with an empty id.
+  std::function<Result<>(const std::string& restore_id)> prepare_service;
 };
 
 // Verifies the whole backup and compares it with the cluster. Writes nothing. Like restore_backup(), it omits
-// the keyspaces that an interrupted run has finished.
+// the keys that an unfinished job, which `source.description.job_id` names, has released to clients.
 Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
-                                     ExistingRecords existing, const BackupObserver& observer,
+                                     const BackupObserver& observer,
                                      const RestoreOptions& restore_options = {});
+
+// Fails with kAlreadyExists if the run could only give its result by writing keys that its job has finished.
+// `comparison` is from compare_backup().
+Result<> check_rerun(BlockingClient& client, CallOptions options, const RestoreSource& source,
+                     ExistingRecords existing, const RestoreCounts& comparison);
 
 // Fails if the backup has no outcomes, the cluster lacks them too, and a transaction in the backup is recent
 // enough to be resent. `comparison` is from compare_backup().
 Result<> check_resend_safety(BlockingClient& client, CallOptions options, const RestoreSource& source,
                              const RestoreCounts& comparison);
 
-// Records the restore in the cluster, and commits the differences between the backup and the cluster, so a
-// second run continues an interrupted one. `comparison` is from compare_backup(). With kRefuse it stops at
-// the first conflict. The smallest keyspace finishes first.
+// Records the restore in the cluster, and commits the differences between the backup and the cluster. A
+// further run of the job writes only the keys that have been blocked since its first run. `comparison` is
+// from compare_backup(). With kRefuse it stops at the first conflict. The smallest keyspace finishes first.
 Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
                                      ExistingRecords existing, const RestoreCounts& comparison,
                                      const BackupObserver& observer,
                                      const RestoreOptions& restore_options = {});
+
+// Call it once the operator has `result`, that of restore_backup(). If no other run of the job has begun,
+// nobody was told to run the command again, so this makes select_job_id() take a repetition for a new job.
+Result<> close_restore_job(BlockingClient& client, CallOptions options, const RestoreCounts& result);
 
 }  // namespace twinstore

@@ -249,8 +249,11 @@ class BackupFollower {
     if (!next_page) return tl::unexpected(next_page.error());
     apply_listing({*list, pending_.next_token(), pending_.complete_version()}, *next_page);
     // After a failure, the catalog keeps the former configuration until the next segment.
-    if (auto configuration = read_configuration(client_, {.timeout = kAdminTimeout}, repository_))
+    if (auto configuration = read_configuration(client_, {.timeout = kAdminTimeout}, repository_)) {
+      pending_.set_expiry_timestamp(configuration->expiry_timestamp());
+      configuration->clear_expiry_timestamp();
       writer_.set_configuration(std::move(*configuration));
+    }
     if (Result<> appended = writer_.append_segment(pending_); !appended) return appended;
     next_segment_time_ = Clock::now() + kSegmentInterval;
     start_next_segment();
@@ -307,7 +310,8 @@ class BackupFollower {
                     "ListRestores", v1::ListRestoresRequest(), options_.call_options);
                 if (!listing) return tl::unexpected(listing.error());
                 describe_split_partitions(*listing, base);
-                add_shared_partitions(writer_.get_catalog(), options_.max_shared_age, base);
+                add_shared_partitions(writer_.get_catalog(), options_.max_shared_age, read_wall_clock(),
+                                      base);
                 return writer_.add_base(base, *volume_counts);
               });
       if (!is_added.value_or(false)) return is_added.map([](bool) {});

@@ -1,15 +1,15 @@
-#include <xxhash.h>
-
-#include <ranges>
 #include <thread>
 
 #include "backup/backup.h"
 #include "backup/range_merger.h"
+#include "backup/restore_marker.h"
 #include "backup/restore_session.h"
 #include "backup/stored_record_reader.h"
+#include "cluster/restore_job.h"
 #include "common/key_range.h"
 #include "common/keys.h"
 #include "common/text.h"
+#include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {
 namespace {
@@ -17,6 +17,7 @@ namespace {
 // The time within which a client may resend a transaction.
 constexpr Duration kResendPeriod = 24h;
 constexpr Duration kKeyspacePollInterval = 50ms;
+constexpr Duration kFreeSpacePollInterval = 2s;
 
 // Calls `visit` with each keyspace of the cluster in `range`, until it fails.
 Result<> visit_keyspaces(BlockingClient& client, CallOptions options, const KeyRange& range,
@@ -50,74 +51,64 @@ VolumeCounts get_initial_volume_counts(const v1::ListRestoresResponse& listing) 
   return counts;
 }
 
-std::string make_job_id(const v1::Restore& description) {
-  const std::string text =
-      fmt::format("{:?} {} {:?} {:?} {:?}", description.source_cluster_id(), description.source_version(),
-                  description.prefix(), description.start_key(), description.end_key());
-  return fmt::format("{:016x}", XXH64(text.data(), text.size(), 0));
-}
-
-// How a run divides its range.
+// What a run restores, according to one listing of the cluster's restores.
 struct RestorePlan {
   VolumeCounts volume_counts;
-  // The keyspaces that each get their own restore in the cluster. If there is none, one has the whole range.
-  std::vector<std::string> keyspaces;
-  // An interrupted run has finished these, so clients may have written them since.
+  RestoreJob job;
+  // Each gets its own restore in the cluster.
+  std::vector<v1::Restore> ranges;
+  // The keyspaces of the command's range without any key in `ranges`.
   std::set<std::string> finished_keyspaces;
+  // An unfinished restore blocks a key of the command's range.
+  bool has_blocked_key = false;
 };
 
-// Whether the latest restore of any of `keys` is a finished part of `job_id`, with a result that `existing`
-// accepts.
-bool has_job_finished(const std::vector<RestoreEntry>& entries, const KeyRange& keys,
-                      const std::string& job_id, ExistingRecords existing) {
-  for (const RestoreEntry& entry : std::views::reverse(entries)) {
-    if (entry.range.intersect(keys).is_empty()) continue;
-    return entry.restore.job_id() == job_id && entry.restore.end_version() != 0 &&
-           (!entry.restore.keeps_existing() || existing == ExistingRecords::kKeep);
-  }
-  return false;
-}
-
-Result<RestorePlan> plan_restore(BlockingClient& client, CallOptions options, const RestoreSource& source,
-                                 ExistingRecords existing) {
-  const auto list =
-      client.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options);
-  if (!list) return tl::unexpected(list.error());
-  const KeyRange range = KeyRange::from_bounds(source.description);
-  const std::string job_id = make_job_id(source.description);
-  const std::vector<RestoreEntry> entries = decode_restores(list->restores(), {});
-  bool is_resumed = false;
-  bool is_divided = source.repository != nullptr;
-  for (auto entry = entries.begin(); entry != entries.end(); ++entry) {
-    if (std::any_of(entry, entries.end(),
-                    [&](const RestoreEntry& later) { return later.ends_restore(*entry); }))
-      continue;
-    is_resumed |= entry->restore.job_id() == job_id;
-    // Only one restore of all its keys ends it.
-    if (get_keyspace_name(entry->restore.prefix()).empty() && range.intersect(entry->range) == entry->range)
-      is_divided = false;
-  }
-  RestorePlan plan{.volume_counts = get_initial_volume_counts(*list)};
-  for (const v1::ListRestoresResponse::Keyspace& keyspace : list->keyspaces()) {
-    const std::string& name = keyspace.name();
-    if (!is_divided || !range.overlaps_keyspace(name)) continue;
-    const KeyRange keys = range.intersect(KeyRange::from_prefix(name + '/'));
-    if (is_resumed && has_job_finished(entries, keys, job_id, existing)) {
-      plan.finished_keyspaces.insert(name);
-    } else {
-      plan.keyspaces.push_back(name);
+std::set<std::string> list_keyspaces(const VolumeCounts& volume_counts, std::span<const v1::Restore> ranges) {
+  std::set<std::string> keyspaces;
+  for (const v1::Restore& range : ranges) {
+    const KeyRange keys = KeyRange::from_bounds(range);
+    for (const auto& [keyspace, volume_count] : volume_counts) {
+      if (keys.overlaps_keyspace(keyspace)) keyspaces.insert(keyspace);
     }
   }
-  if (plan.keyspaces.size() + plan.finished_keyspaces.size() < 2) plan.keyspaces.clear();
+  return keyspaces;
+}
+
+Result<RestorePlan> plan_restore(BlockingClient& client, CallOptions options, const RestoreSource& source) {
+  const auto list = fetch_restores(client, options);
+  if (!list) return tl::unexpected(list.error());
+  const v1::Restore whole = replace_range({}, source.description);
+  RestorePlan plan{.volume_counts = get_initial_volume_counts(*list),
+                   .job = find_restore_job(list->restores(), source.description.job_id())};
+  const std::set<std::string> keyspaces = list_keyspaces(plan.volume_counts, {&whole, 1});
+  bool is_divided = source.repository != nullptr && keyspaces.size() > 1;
+  for (const v1::Restore* blocking : list_blocking_restores(list->restores())) {
+    const KeyRange blocked = KeyRange::from_bounds(*blocking);
+    const KeyRange overlap = blocked.intersect(KeyRange::from_bounds(whole));
+    plan.has_blocked_key |= !overlap.is_empty();
+    // The restores of the keyspaces would not unblock the keys between them.
+    const std::string keyspace(get_keyspace_name(blocked.start));
+    if (overlap == blocked &&
+        (!keyspaces.contains(keyspace) || blocked.end > KeyRange::from_prefix(keyspace + '/').end))
+      is_divided = false;
+  }
+  if (plan.job.state != RestoreJobState::kNew) {
+    plan.ranges = plan.job.remaining_ranges;
+  } else if (is_divided) {
+    for (const std::string& keyspace : keyspaces) plan.ranges.push_back(narrow_to_keyspace(whole, keyspace));
+  } else {
+    plan.ranges.push_back(whole);
+  }
+  std::ranges::set_difference(keyspaces, list_keyspaces(plan.volume_counts, plan.ranges),
+                              std::inserter(plan.finished_keyspaces, plan.finished_keyspaces.end()));
   return plan;
 }
 
 // A plan that has every keyspace with records. A node may not yet list a keyspace that has had no commit.
 Result<RestorePlan> wait_for_complete_plan(BlockingClient& client, CallOptions options,
-                                           const RestoreSource& source, ExistingRecords existing,
-                                           const RestoreCounts& comparison) {
+                                           const RestoreSource& source, const RestoreCounts& comparison) {
   for (const auto deadline = std::chrono::steady_clock::now() + options.timeout;;) {
-    Result<RestorePlan> plan = plan_restore(client, options, source, existing);
+    Result<RestorePlan> plan = plan_restore(client, options, source);
     if (!plan) return plan;
     const auto missing = std::ranges::find_if(comparison.keyspace_bytes(), [&](const auto& entry) {
       return !plan->volume_counts.contains(entry.first);
@@ -129,6 +120,29 @@ Result<RestorePlan> wait_for_complete_plan(BlockingClient& client, CallOptions o
   }
 }
 
+// A run writes no key that its job has finished, so it may succeed only if those keys have had its result.
+Result<> check_finished_keys(const RestorePlan& plan, ExistingRecords existing,
+                             const RestoreCounts& comparison) {
+  if (plan.job.state == RestoreJobState::kUnfinished && plan.job.has_kept_records &&
+      existing != ExistingRecords::kKeep) {
+    return make_error(
+        ErrorCode::kAlreadyExists,
+        "an earlier run of this command has finished some keyspaces with --existing keep. Continue it "
+        "with that option, or restore all of its keys again with a new --job-name");
+  }
+  if (plan.job.state != RestoreJobState::kEnded) return {};
+  const uint64_t change_count =
+      comparison.missing_count() +
+      (existing == ExistingRecords::kKeep ? 0 : comparison.different_count() + comparison.extra_count());
+  if (change_count == 0 && !plan.has_blocked_key) return {};
+  return make_error(
+      ErrorCode::kAlreadyExists,
+      "an earlier run of this command has {}. To restore all of its keys again, which reverts the "
+      "writes since then, add a new --job-name",
+      plan.has_blocked_key ? "ended, and another restore of its keys is unfinished"
+                           : fmt::format("finished, and this run would change {} records", change_count));
+}
+
 Result<> restore_outcomes(BlockingClient& client, CallOptions options, const RestoreSource& source,
                           const BackupObserver& observer, RestoreSession& session, RestorePhase phase) {
   return visit_keyspaces(
@@ -138,12 +152,47 @@ Result<> restore_outcomes(BlockingClient& client, CallOptions options, const Res
       });
 }
 
+// Writes the records of the first of `sessions`, all of which have marked their outcomes. Only they can
+// delete their keys, so on a full disk they all first delete what they replace. `deletions` has one element
+// for each.
+Result<RestoreCounts> write_records(RangeMerger& merger, std::span<const RestoreSession> sessions,
+                                    std::span<RestoreCounts> deletions, const RestoreCounts& comparison,
+                                    CallOptions options, const BackupObserver& observer) {
+  const v1::Restore& restore = sessions.front().get_restore();
+  Result<RestoreCounts> counts = merger.merge_range(restore, comparison);
+  // A merge itself retries a busy refusal.
+  const auto is_disk_full = [&] { return !counts && counts.error().code == ErrorCode::kResourceExhausted; };
+  if (!is_disk_full()) return counts;
+  if (restore.keeps_existing() || restore.refuses_existing()) {
+    counts.error().message +=
+        ". With --existing replace, the restore deletes the records that the backup lacks";
+    return counts;
+  }
+  observer.report_notice(counts.error().message + "; first deleting the records that the restore replaces");
+  for (size_t index = 0; index < sessions.size(); ++index) {
+    Result<RestoreCounts> deleted = merger.free_space(sessions[index].get_restore(), comparison);
+    if (!deleted) return deleted;
+    // The later merge counts the other records.
+    deleted->clear_missing_count();
+    deleted->clear_equal_count();
+    deleted->clear_different_count();
+    add_restore_counts(deletions[index], *deleted);
+  }
+  // The disks free the space in the background, and a merge's own snapshot delays that.
+  for (const auto deadline = std::chrono::steady_clock::now() + options.timeout;
+       is_disk_full() && std::chrono::steady_clock::now() < deadline;) {
+    observer.report_progress("waiting: " + counts.error().message);
+    std::this_thread::sleep_for(kFreeSpacePollInterval);
+    counts = merger.merge_range(restore, comparison);
+  }
+  return counts;
+}
+
 }  // namespace
 
 Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
-                                     ExistingRecords existing, const BackupObserver& observer,
-                                     const RestoreOptions& restore_options) {
-  const Result<RestorePlan> plan = plan_restore(client, options, source, existing);
+                                     const BackupObserver& observer, const RestoreOptions& restore_options) {
+  const Result<RestorePlan> plan = plan_restore(client, options, source);
   if (!plan) return tl::unexpected(plan.error());
   bool has_old_outcomes = false;
   const auto check_outcome = [&](const v1::Record& cell) -> Result<> {
@@ -160,20 +209,36 @@ Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options
       verified = source.read_outcomes(keyspace, check_outcome);
   }
   RangeMerger merger(client, options, source, observer, restore_options, plan->volume_counts, "checked");
-  return verified
-      .and_then([&] { return merger.merge_range(source.description, plan->finished_keyspaces, {}); })
-      .map([&](RestoreCounts counts) {
-        counts.set_has_old_outcomes(has_old_outcomes);
-        counts.mutable_finished_keyspaces()->Add(plan->finished_keyspaces.begin(),
-                                                 plan->finished_keyspaces.end());
-        return counts;
-      });
+  if (!verified) return tl::unexpected(verified.error());
+  RestoreCounts total;
+  total.set_has_old_outcomes(has_old_outcomes);
+  const bool is_continued = plan->job.state == RestoreJobState::kUnfinished;
+  if (is_continued)
+    total.mutable_finished_keyspaces()->Add(plan->finished_keyspaces.begin(), plan->finished_keyspaces.end());
+  for (const v1::Restore& range : is_continued ? plan->ranges : std::vector{source.description}) {
+    Result<RestoreCounts> counts = merger.merge_range(replace_range(source.description, range), {});
+    if (!counts) return counts;
+    add_restore_counts(total, *counts);
+  }
+  return total;
+}
+
+Result<> check_rerun(BlockingClient& client, CallOptions options, const RestoreSource& source,
+                     ExistingRecords existing, const RestoreCounts& comparison) {
+  return plan_restore(client, options, source).and_then([&](const RestorePlan& plan) {
+    return check_finished_keys(plan, existing, comparison);
+  });
 }
 
 Result<> check_resend_safety(BlockingClient& client, CallOptions options, const RestoreSource& source,
                              const RestoreCounts& comparison) {
-  const uint64_t oldest_resend = (std::chrono::system_clock::now().time_since_epoch() - kResendPeriod) / 1us;
-  if (source.has_outcomes || comparison.newest_version() < oldest_resend) return {};
+  if (source.has_outcomes) return {};
+  const Result<Timestamp> now = read_cluster_version(client, options, source.description.prefix());
+  if (!now) return tl::unexpected(now.error());
+  // The backup may be another cluster's, so only wall clocks give its age. Neither the cluster's clocks nor
+  // this machine's can end the period alone.
+  const Timestamp local_time = std::chrono::system_clock::now().time_since_epoch() / 1us;
+  if (comparison.newest_version() + kResendPeriod / 1us < std::min(*now, local_time)) return {};
   const auto routes = client.get_routes(options);
   if (!routes) return tl::unexpected(routes.error());
   // A cluster that was created again has the same id, and no outcome from before the backup.
@@ -203,20 +268,30 @@ Result<> check_resend_safety(BlockingClient& client, CallOptions options, const 
 Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
                                      ExistingRecords existing, const RestoreCounts& comparison,
                                      const BackupObserver& observer, const RestoreOptions& restore_options) {
-  Result<RestorePlan> plan = wait_for_complete_plan(client, options, source, existing, comparison);
+  Result<RestorePlan> plan = wait_for_complete_plan(client, options, source, comparison);
   if (!plan) return tl::unexpected(plan.error());
-  std::ranges::stable_sort(plan->keyspaces, {}, [&](const std::string& keyspace) {
-    return comparison.keyspace_bytes().contains(keyspace) ? comparison.keyspace_bytes().at(keyspace) : 0;
+  const auto prepare_service = [&](const std::string& restore_id) {
+    return restore_options.prepare_service ? restore_options.prepare_service(restore_id) : Result<>();
+  };
+  if (Result<> checked = check_finished_keys(*plan, existing, comparison); !checked)
+    return tl::unexpected(checked.error());
+  if (plan->job.state == RestoreJobState::kEnded) {
+    observer.report_notice("an earlier run of this command has finished, so this one changes no record");
+    return prepare_service("").map([&] { return comparison; });
+  }
+  std::ranges::stable_sort(plan->ranges, {}, [&](const v1::Restore& range) {
+    const auto bytes = comparison.keyspace_bytes().find(std::string(get_keyspace_name(range.prefix())));
+    return bytes == comparison.keyspace_bytes().end() ? 0 : bytes->second;
   });
   v1::Restore description = describe_restore(source, existing, comparison);
-  if (!plan->keyspaces.empty()) description.set_job_id(make_job_id(source.description));
+  // The version that describe_restore() derives for format 2 depends on the compared keys.
+  if (plan->job.state == RestoreJobState::kUnfinished && !source.has_outcomes)
+    description.set_source_version(plan->job.source_version);
   auto sessions =
-      RestoreSession::begin_sessions(client, options, description, source.has_outcomes, plan->keyspaces);
+      RestoreSession::begin_sessions(client, options, description, source.has_outcomes, plan->ranges);
   if (!sessions) return tl::unexpected(sessions.error());
   // A restore of the whole range includes the keyspaces that were added until it began.
-  const Result<VolumeCounts> volume_counts =
-      client.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options)
-          .map(get_initial_volume_counts);
+  const Result<VolumeCounts> volume_counts = fetch_restores(client, options).map(get_initial_volume_counts);
   if (!volume_counts) return tl::unexpected(volume_counts.error());
 
   // A transaction may span keyspaces, so all are marked before any takes writes.
@@ -227,8 +302,7 @@ Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options
       range.clear_id();
       Result<RestoreCounts> compared =
           RangeMerger(client, options, source, observer, restore_options, *volume_counts, "compared")
-              .merge_range(range, {}, comparison,
-                           std::bind_front(&RestoreSession::record_difference, &session));
+              .merge_range(range, comparison, std::bind_front(&RestoreSession::record_difference, &session));
       if (!compared) return compared;
     }
     if (Result<> marked = restore_outcomes(client, options, source, observer, session, RestorePhase::kMark);
@@ -237,32 +311,46 @@ Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options
   }
 
   RangeMerger merger(client, options, source, observer, restore_options, *volume_counts, "restored");
-  std::set<std::string> unfinished_keyspaces(plan->keyspaces.begin(), plan->keyspaces.end());
+  std::vector<RestoreCounts> deletions(sessions->size());
   RestoreCounts total;
   total.mutable_finished_keyspaces()->Add(plan->finished_keyspaces.begin(), plan->finished_keyspaces.end());
-  for (RestoreSession& session : *sessions) {
-    Result<RestoreCounts> counts = merger.merge_range(session.get_restore(), {}, comparison);
+  for (size_t index = 0; index < sessions->size(); ++index) {
+    RestoreSession& session = (*sessions)[index];
+    Result<RestoreCounts> counts =
+        write_records(merger, std::span(*sessions).subspan(index), std::span(deletions).subspan(index),
+                      comparison, options, observer);
     if (!counts) return counts;
+    add_restore_counts(*counts, deletions[index]);
     add_restore_counts(total, *counts);
     const ImportCounts written{.written_count = counts->written_count(),
                                .max_version = counts->max_written_version()};
     const std::string keyspace(get_keyspace_name(session.get_restore().prefix()));
-    unfinished_keyspaces.erase(keyspace);
     const Result<> finished =
         session.finish_records(written)
             .and_then([&] {
               return restore_outcomes(client, options, source, observer, session, RestorePhase::kCopy);
             })
-            .and_then([&] {
-              return restore_options.prepare_service ? restore_options.prepare_service(unfinished_keyspaces)
-                                                     : Result<>();
-            })
+            .and_then([&] { return prepare_service(session.get_restore().id()); })
             .and_then([&] { return session.finish_restore(written); });
     if (!finished) return tl::unexpected(finished.error());
-    if (!unfinished_keyspaces.empty())
+    if (index + 1 < sessions->size() && plan->ranges[index + 1].prefix() != plan->ranges[index].prefix())
       observer.report_notice(fmt::format("keyspace {} is restored", keyspace));
   }
+  if (plan->job.state == RestoreJobState::kNew) {
+    total.set_closing_restore_id(sessions->back().get_restore().id());
+    total.set_closing_version(sessions->back().get_restore().records_version());
+  }
   return total;
+}
+
+Result<> close_restore_job(BlockingClient& client, CallOptions options, const RestoreCounts& result) {
+  if (result.closing_restore_id().empty()) return {};
+  v1::FinishRestoreRequest request;
+  request.set_id(result.closing_restore_id());
+  request.set_closes_job(true);
+  // A controller of release 0.3.0 ignores closes_job, and finishes the restore again.
+  request.set_end_version(result.closing_version());
+  return client.call_admin<v1::ChangeResponse>("FinishRestore", request, options).map([](const auto&) {});
 }
 
 }  // namespace twinstore

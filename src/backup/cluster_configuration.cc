@@ -1,8 +1,8 @@
 #include "backup/cluster_configuration.h"
 
+#include "backup/restore_session.h"
 #include "cluster/cluster_map.h"
 #include "cluster/token_description.h"
-#include "common/keys.h"
 #include "common/map_settings.h"
 #include "twinstore/wire/backup_task.pb.h"
 
@@ -13,13 +13,32 @@ bool has_site(const wire::ClusterSettings& configuration, const std::string& nam
   return std::ranges::count(configuration.site_names(), name) > 0;
 }
 
-bool can_read_any(const wire::TokenInfo& token, const std::set<std::string>& keyspaces) {
-  const auto is_listed = [&](const std::string& prefix) {
-    return keyspaces.contains(std::string(get_keyspace_name(prefix)));
+bool can_read_any(const wire::TokenInfo& token, const std::vector<KeyRange>& ranges) {
+  const auto overlaps_range = [&](const std::string& prefix) {
+    const KeyRange keys = KeyRange::from_prefix(prefix);
+    return std::ranges::any_of(ranges,
+                               [&](const KeyRange& range) { return !range.intersect(keys).is_empty(); });
   };
-  if (token.prefixes().empty() && token.read_prefixes().empty()) return !keyspaces.empty();
-  return std::ranges::any_of(token.prefixes(), is_listed) ||
-         std::ranges::any_of(token.read_prefixes(), is_listed);
+  if (token.prefixes().empty() && token.read_prefixes().empty()) return !ranges.empty();
+  return std::ranges::any_of(token.prefixes(), overlaps_range) ||
+         std::ranges::any_of(token.read_prefixes(), overlaps_range);
+}
+
+// The keys of the saved keyspaces whose latest restore is unfinished, or that have had none and are outside
+// `own_range`. A summary may stand for the finished restores of that range.
+std::vector<KeyRange> list_unrestored_ranges(const wire::ClusterSettings& saved, const RestoreList& restores,
+                                             const KeyRange& own_range, const std::string& finishing_id) {
+  std::vector<KeyRange> ranges;
+  for (const wire::KeyspaceInfo& keyspace : saved.keyspaces())
+    ranges.push_back(make_text_range(KeyRange::from_prefix(keyspace.name() + '/')));
+  subtract_range(ranges, make_text_range(own_range));
+  for (const RestoreEntry& entry : decode_restores(restores, {})) {
+    if (!entry.restore.updates_outcomes()) continue;
+    const KeyRange keys = make_text_range(entry.range);
+    subtract_range(ranges, keys);
+    if (entry.restore.end_version() == 0 && entry.restore.id() != finishing_id) ranges.push_back(keys);
+  }
+  return ranges;
 }
 
 }  // namespace
@@ -79,31 +98,56 @@ Result<> ConfigurationRestorer::restore_settings(const wire::ClusterSettings& cu
     return {};
   const SettingList current_settings = list_map_settings(current);
   v1::SetSettingsRequest request;
+  // A change is atomic, and this cluster may refuse the timing.
+  v1::SetSettingsRequest timing_request;
+  std::vector<std::string> timing_notices;
   for (const v1::Setting& setting : list_map_settings(saved_)) {
     const auto found = std::ranges::find(current_settings, setting.name(), &v1::Setting::name);
     if (found == current_settings.end() || found->value() == setting.value()) continue;
+    std::string notice =
+        fmt::format("{} stays {}; the backup has {}", setting.name(), found->value(), setting.value());
     if (setting.name() == kCopiesPerSiteName ||
         (setting.name() == kPreferredSiteName && !has_site(current, setting.value()))) {
-      report_notice_(
-          fmt::format("{} stays {}; the backup has {}", setting.name(), found->value(), setting.value()));
+      report_notice_(notice);
+    } else if (setting.name().starts_with("timing.")) {
+      *timing_request.add_settings() = setting;
+      timing_notices.push_back(std::move(notice));
     } else {
       *request.add_settings() = setting;
     }
   }
   Result<> changed = request.settings().empty() ? Result<>() : apply_change("SetSettings", request);
-  if (changed || changed.error().code != ErrorCode::kFailedPrecondition) return changed;
-  // A timing that this cluster's network does not allow must not stop the restore of the records.
-  report_notice_("the settings are not restored: " + changed.error().message);
+  if (!changed || timing_request.settings().empty()) return changed;
+  changed = apply_change("SetSettings", timing_request);
+  if (changed || (changed.error().code != ErrorCode::kFailedPrecondition &&
+                  changed.error().code != ErrorCode::kInvalidArgument))
+    return changed;
+  report_notice_("the timing is not restored: " + changed.error().message);
+  std::ranges::for_each(timing_notices, report_notice_);
   return {};
 }
 
-Result<> ConfigurationRestorer::restore_tokens(const std::set<std::string>& unfinished_keyspaces) {
+void ConfigurationRestorer::report_omitted_tokens() const {
+  for (const wire::TokenInfo& saved : saved_.tokens()) {
+    if (repository_.get_cipher().is_keyless() || handled_tokens_.contains(saved.name())) continue;
+    report_notice_(fmt::format(
+        "token {} is not restored, because it can read keys that have not been restored", saved.name()));
+  }
+}
+
+Result<> ConfigurationRestorer::restore_tokens(const KeyRange& range, const std::string& finishing_id) {
   if (repository_.get_cipher().is_keyless()) return {};
   const Result<wire::ClusterSettings> current = read_configuration(client_, options_, repository_);
   if (!current) return tl::unexpected(current.error());
+  const auto list = fetch_restores(client_, options_);
+  if (!list) return tl::unexpected(list.error());
+  const std::vector<KeyRange> unrestored =
+      list_unrestored_ranges(saved_, list->restores(), range, finishing_id);
   for (const wire::TokenInfo& saved : saved_.tokens()) {
-    if (can_read_any(saved, unfinished_keyspaces) || !handled_tokens_.insert(saved.name()).second) continue;
     const auto found = std::ranges::find(current->tokens(), saved.name(), &wire::TokenInfo::name);
+    if ((found == current->tokens().end() && can_read_any(saved, unrestored)) ||
+        !handled_tokens_.insert(saved.name()).second)
+      continue;
     if (found != current->tokens().end()) {
       if (found->hash() != saved.hash())
         report_notice_(fmt::format("token {} keeps the secret that it has in this cluster", saved.name()));

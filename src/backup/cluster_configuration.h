@@ -6,6 +6,7 @@
 
 #include "backup/repository.h"
 #include "client/blocking_client.h"
+#include "common/key_range.h"
 
 namespace twinstore {
 
@@ -29,8 +30,10 @@ class ConfigurationRestorer {
         report_notice_(std::move(report_notice)) {}
 
   Result<> restore_keyspaces_and_settings();
-  // Omits the tokens that could read one of `unfinished_keyspaces`, whose records are still missing.
-  Result<> restore_tokens(const std::set<std::string>& unfinished_keyspaces);
+  // Omits the tokens that could read a key that has not been restored. The command restores `range`, and its
+  // restore with `finishing_id` counts as finished.
+  Result<> restore_tokens(const KeyRange& range, const std::string& finishing_id);
+  void report_omitted_tokens() const;
 
  private:
   Result<> restore_settings(const wire::ClusterSettings& current);

@@ -46,7 +46,14 @@ class DirectoryObjectStore final : public ObjectStore {
                        read_file("/etc/machine-id").value_or(""));
   }
 
-  Result<> create_location() override { return ensure_directory(location_); }
+  Result<> create_location() override {
+    return ensure_directory(location_).map([&] {
+      // Another user's directory, or one on a file system without modes, stays as it is. The files are
+      // private too.
+      std::error_code error;
+      fs::permissions(location_, fs::perms::owner_all, error);
+    });
+  }
 
   Result<std::unique_ptr<ObjectStore>> pin_location() override {
     const int descriptor = open(root_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
@@ -69,6 +76,17 @@ class DirectoryObjectStore final : public ObjectStore {
       }
     }
     if (!error) return names;
+    return make_error(ErrorCode::kInternal, "cannot list {}: {}", location_.string(), error.message());
+  }
+
+  Result<std::vector<std::string>> sample_names() override {
+    std::error_code error;
+    for (fs::directory_iterator entry(root_, error); !error && entry != end(entry); entry.increment(error)) {
+      const std::string name = entry->path().filename();
+      if (name != "lost+found" && !(name.starts_with("catalog.") && name.ends_with(".tmp")))
+        return std::vector{name};
+    }
+    if (!error || error == std::errc::no_such_file_or_directory) return {};
     return make_error(ErrorCode::kInternal, "cannot list {}: {}", location_.string(), error.message());
   }
 

@@ -7,7 +7,7 @@
 #include <span>
 
 #include "backup/base_reader.h"
-#include "backup/retention.h"
+#include "backup/restore_marker.h"
 #include "cluster/restore_identity.h"
 #include "cluster/stored_outcome.h"
 #include "common/connect_protocol.h"
@@ -104,7 +104,11 @@ class JobUndo {
       return refuse_job(
           fmt::format("transaction {} committed at {}", quote_text(id), format_moment(version)));
     };
-    if (base.version() > gap_start + kMinOutcomeLifetime / 1us)
+    // Versions advance slowly after the clocks were ahead, so only the cluster's expiry shows such a gap's
+    // length.
+    const Result<Timeline> later = find_timeline(repository_, base.version());
+    if (!later) return tl::unexpected(later.error());
+    if (base.version() > gap_start + kMinOutcomeLifetime / 1us || later->expiry_timestamp > gap_start)
       return refuse_job("they may include some of the job's");
     for (const RepositoryBase::Partition& partition : base.partitions()) {
       if (!partition.has_outcomes()) continue;
@@ -497,22 +501,22 @@ Result<> preview_undo(BlockingClient& client, Repository& repository, const Undo
 // A marker stops expiry until this undo, or a later one of the same job, has ended.
 Result<> run_marked_undo(BlockingClient& client, Repository& repository, const UndoOptions& options,
                          const UndoHandler& handle_key) {
+  JobUndo undo(client, repository, options, handle_key);
+  const auto run_undo = [&] { return repository.reload_catalog().and_then([&] { return undo.run(); }); };
+  if (options.omits_marker) return run_undo();
   // To remove_ended_markers(), all undos are one cluster, whose keys are transaction ids.
   v1::Restore description;
   description.set_cluster_id("undo:");
   description.set_prefix(options.id_prefix);
-  description.set_begin_version(std::chrono::system_clock::now().time_since_epoch() / 1us);
-  const RestoreMarker marker{.source_version = 0, .begin_micros = description.begin_version()};
-  if (Result<> created =
-          options.omits_marker ? Result<>() : create_required_marker(repository, marker, description);
-      !created)
-    return created;
-  JobUndo undo(client, repository, options, handle_key);
-  Result<> undone = repository.reload_catalog().and_then([&] { return undo.run(); });
+  const Result<OwnedMarker> marker =
+      client.read_current_version(repository.get_catalog().prefix(), options.call_options)
+          .and_then([&](Timestamp now) { return OwnedMarker::create(repository, 0, now, description); });
+  if (!marker) return tl::unexpected(marker.error());
+  Result<> undone = run_undo();
   // A partial undo needs the same objects to continue.
-  if (options.omits_marker || (!undone && undo.may_have_committed())) return undone;
-  if (const Result<> removed = undone || undo.is_job_absent() ? remove_ended_markers(repository, description)
-                                                              : repository.remove_marker(marker);
+  if (!undone && undo.may_have_committed()) return undone;
+  if (const Result<> removed =
+          undone || undo.is_job_absent() ? marker->remove_ended_markers() : marker->remove_own_marker();
       !removed)
     options.report_notice("The undo's marker remains: " + removed.error().message);
   return undone;

@@ -41,15 +41,14 @@ Timestamp get_last_version(const Catalog& catalog, const RepositoryBase& base) {
   return version >= base.version() ? version : 0;
 }
 
-BaseAction select_base_action(const Catalog& catalog, Duration base_interval) {
+BaseAction select_base_action(const Catalog& catalog, Duration base_interval, Timestamp now) {
   if (catalog.bases().empty()) return BaseAction::kStartNew;
   const RepositoryBase& newest = *catalog.bases().rbegin();
   if (newest.feed_segment() != catalog.feed_segment() || is_damaged(catalog, newest) ||
       !newest.is_history_checked())
     return BaseAction::kStartNew;
   if (!is_complete(newest)) return BaseAction::kContinueNewest;
-  return catalog.saved_version() >= newest.version() + base_interval / 1us ? BaseAction::kStartNew
-                                                                           : BaseAction::kNone;
+  return has_reached_age(catalog, newest, base_interval, now) ? BaseAction::kStartNew : BaseAction::kNone;
 }
 
 // The newest base that satisfies `is_eligible`, or null. One that satisfies `is_being_read` has precedence,
@@ -153,7 +152,7 @@ void plan_periodic_passes(const Catalog& catalog, RepositoryBase& base, Timestam
 MaintenancePlan plan_maintenance(const Catalog& catalog, const BackupSchedule& schedule, Timestamp now,
                                  Timestamp retained_version) {
   MaintenancePlan plan{.damaged_object_count = static_cast<uint32_t>(catalog.damaged_segments_size()),
-                       .base_action = select_base_action(catalog, schedule.base_interval),
+                       .base_action = select_base_action(catalog, schedule.base_interval, now),
                        .catalog = catalog};
   for (const RepositoryBase& base : catalog.bases()) {
     plan.restorable_version = std::max(plan.restorable_version, get_last_version(catalog, base));

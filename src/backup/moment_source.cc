@@ -1,17 +1,12 @@
 #include "backup/moment_source.h"
 
-#include "backup/partition_reader.h"
 #include "backup/record_history.h"
 #include "backup/restore_part.h"
 #include "client/busy_retry.h"
 #include "common/keys.h"
-#include "common/runtime.h"
 
 namespace twinstore {
 namespace {
-
-// Timestamps follow wall clocks, so a restore brings the outcomes of this much more than the retention.
-constexpr Duration kOutcomeMargin = 24h;
 
 Result<Timeline> select_timeline(const Repository& repository, std::optional<Timestamp> version) {
   if (version) return find_timeline(repository, *version);
@@ -88,82 +83,35 @@ void add_parts(const RepositoryBase& base, RestoreSource& source) {
   }
 }
 
-class RepositoryVerifier {
- public:
-  explicit RepositoryVerifier(const Repository& repository) : repository_(repository) {}
-
-  // A call after a reload of the catalog skips the bases that an earlier call has verified.
-  Result<uint64_t> verify_objects() {
-    const Result<std::vector<Timeline>> timelines =
-        repository_.check_segments().and_then([&] { return list_timelines(repository_); });
-    if (!timelines) return tl::unexpected(timelines.error());
-    const auto& bases = repository_.get_catalog().bases();
-    const uint64_t first_segment = bases[0].first_segment();
-    if (segment_end_ <= first_segment) {
-      const Result<uint64_t> end = repository_.find_segment_end(repository_.get_catalog());
-      if (!end) return tl::unexpected(end.error());
-      segment_end_ = *end;
-    }
-    Result<> verified;
-    for (const RepositoryBase& base : bases) {
-      if (verified && base.version() != 0 && base.first_segment() <= segment_end_ &&
-          !verified_bases_.contains(base.first_segment()))
-        verified = verify_base(base);
-    }
-    uint64_t segment_count = 0;
-    const auto count_segment = [&](const wire::ChangeSegment&) {
-      ++segment_count;
-      return Result<>();
-    };
-    return verified
-        .and_then([&] { return repository_.read_segments(first_segment, segment_end_, count_segment); })
-        .map([&] { return chunk_count_ + segment_count; });
-  }
-
- private:
-  Result<> verify_base(const RepositoryBase& base) {
-    for (int partition = 0; partition < base.partitions_size(); ++partition) {
-      PartitionReader reader(repository_, base, partition);
-      Result<bool> has_record = reader.advance_to("");
-      while (has_record.value_or(false)) has_record = reader.advance_to(reader.get_key() + '\0');
-      if (!has_record) return tl::unexpected(has_record.error());
-    }
-    chunk_count_ += count_base_chunks(base);
-    verified_bases_.insert(base.first_segment());
-    return {};
-  }
-
-  const Repository& repository_;
-  // Later objects are verified only if all earlier ones expire, so that a slow run ends.
-  uint64_t segment_end_ = 0;
-  // The first_segment of each.
-  std::set<uint64_t> verified_bases_;
-  uint64_t chunk_count_ = 0;
-};
-
 }  // namespace
+
+Result<v1::Restore> describe_selection(const Repository& repository, const v1::ScanRequest& selection) {
+  v1::Restore description;
+  description.set_prefix(repository.get_catalog().prefix());
+  description.set_source_cluster_id(repository.get_catalog().cluster_id());
+  return narrow_range(description, selection).map([&] { return description; });
+}
 
 Result<RestoreSource> open_moment_source(const Repository& repository, std::optional<Timestamp> version,
                                          const v1::ScanRequest& selection,
-                                         const std::filesystem::path& work_directory,
-                                         Duration outcome_retention) {
+                                         const std::filesystem::path& work_directory) {
   const wire::RepositoryCatalog& catalog = repository.get_catalog();
   const Result<Timeline> timeline = select_timeline(repository, version);
   if (!timeline) return tl::unexpected(timeline.error());
-  RestoreSource source{.volume_counts = {catalog.volume_counts().begin(), catalog.volume_counts().end()}};
-  source.description.set_prefix(catalog.prefix());
-  source.description.set_source_cluster_id(catalog.cluster_id());
+  Result<v1::Restore> description = describe_selection(repository, selection);
+  if (!description) return tl::unexpected(description.error());
+  RestoreSource source{.description = std::move(*description),
+                       .base_version = timeline->base->version(),
+                       .volume_counts = {catalog.volume_counts().begin(), catalog.volume_counts().end()}};
   source.description.set_source_version(timeline->last_version);
   *source.description.mutable_source_restores() = timeline->restores;
   source.description.set_source_creation_micros(timeline->creation_micros);
-  if (Result<> narrowed = narrow_range(source.description, selection); !narrowed)
-    return tl::unexpected(narrowed.error());
 
   const KeyRange range =
       KeyRange::from_bounds(source.description).intersect({std::string(kFirstRecordKey), "\xff"});
-  const auto is_recent = [last_version = timeline->last_version,
-                          outcome_retention](Timestamp outcome_version) {
-    return outcome_version + (outcome_retention + kOutcomeMargin) / 1us > last_version;
+  // The feed does not show the expiry of an outcome, and a version does not tell its age.
+  const auto is_recent = [expiry = timeline->expiry_timestamp](Timestamp outcome_version) {
+    return outcome_version >= expiry;
   };
   // A keyspace may have been added since the newest base.
   const auto changed_keyspaces = std::make_shared<std::set<std::string, std::less<>>>();
@@ -200,13 +148,6 @@ Result<RestoreSource> open_moment_source(const Repository& repository, std::opti
                                 });
   };
   return source;
-}
-
-Result<uint64_t> verify_repository(Repository& repository) {
-  RepositoryVerifier verifier(repository);
-  Result<uint64_t> object_count = verifier.verify_objects();
-  while (!object_count && repository.reload_after_expiry()) object_count = verifier.verify_objects();
-  return object_count;
 }
 
 }  // namespace twinstore

@@ -4,19 +4,16 @@
 
 #include "backup/repository.h"
 #include "backup/restore_source.h"
-#include "common/settings.h"
 
 namespace twinstore {
 
-// The records in `selection` as of `version`, by default that of the last segment, and the outcomes that a
-// cluster with `outcome_retention` had then. `repository` must outlive the result.
+// The key range and the source_cluster_id of a source of `selection`.
+Result<v1::Restore> describe_selection(const Repository& repository, const v1::ScanRequest& selection);
+
+// The records in `selection` as of `version`, by default that of the last segment, and the outcomes that the
+// cluster had then. `repository` must outlive the result.
 Result<RestoreSource> open_moment_source(const Repository& repository, std::optional<Timestamp> version,
                                          const v1::ScanRequest& selection,
-                                         const std::filesystem::path& work_directory,
-                                         Duration outcome_retention = Settings().outcome_retention);
-
-// Reads and authenticates every object that a restore may need. Returns their number. It skips those that
-// expire meanwhile, and then reloads the catalog.
-Result<uint64_t> verify_repository(Repository& repository);
+                                         const std::filesystem::path& work_directory);
 
 }  // namespace twinstore

@@ -25,7 +25,7 @@ class ObjectStore {
   // or does not show a write at once. It writes a temporary object.
   virtual Result<> check_features() { return {}; }
 
-  // Creates the location if it is missing. No other method does.
+  // Creates the location if it is missing, and makes it private. No other method does.
   virtual Result<> create_location() = 0;
   // Returns a store whose calls all reach what is at the location now, whatever is mounted there later.
   virtual Result<std::unique_ptr<ObjectStore>> pin_location() = 0;
@@ -34,6 +34,9 @@ class ObjectStore {
   // that are not of objects, and a faulty store may omit some.
   virtual Result<std::vector<std::string>> list_names(const std::string& prefix,
                                                       const std::string& start_after) = 0;
+  // Some of the names in the location. It is empty only if the location is missing, or has nothing but what
+  // the store itself may leave there.
+  virtual Result<std::vector<std::string>> sample_names() { return list_names("", ""); }
   // Fails with kNotFound if there is none.
   virtual Result<std::string> read_object(const std::string& name) = 0;
   // Fails with kAlreadyExists, and changes nothing, if another object has the name.

@@ -61,13 +61,24 @@ RestoreTaskContext RangeMerger::make_context(uint64_t& reported_count) {
               }};
 }
 
-Result<RestoreCounts> RangeMerger::merge_range(const v1::Restore& restore,
-                                               const std::set<std::string>& skipped_keyspaces,
-                                               const RestoreCounts& comparison,
+Result<RestoreCounts> RangeMerger::merge_range(const v1::Restore& restore, const RestoreCounts& comparison,
                                                const DifferenceObserver& observe_difference) {
   wire::RestoreTask task;
-  (*task.mutable_restore() = restore).clear_source_restores();
-  if (const std::string_view name = get_keyspace_name(restore.prefix()); !name.empty()) {
+  *task.mutable_restore() = restore;
+  return merge_keyspaces(std::move(task), comparison, observe_difference);
+}
+
+Result<RestoreCounts> RangeMerger::free_space(const v1::Restore& restore, const RestoreCounts& comparison) {
+  wire::RestoreTask task;
+  *task.mutable_restore() = restore;
+  task.set_frees_space(true);
+  return merge_keyspaces(std::move(task), comparison, nullptr);
+}
+
+Result<RestoreCounts> RangeMerger::merge_keyspaces(wire::RestoreTask task, const RestoreCounts& comparison,
+                                                   const DifferenceObserver& observe_difference) {
+  task.mutable_restore()->clear_source_restores();
+  if (const std::string_view name = get_keyspace_name(task.restore().prefix()); !name.empty()) {
     if (Result<> checked = check_keyspace(name); !checked) return tl::unexpected(checked.error());
   }
   if (source_.repository == nullptr) return merge_undivided(task, observe_difference);
@@ -84,8 +95,7 @@ Result<RestoreCounts> RangeMerger::merge_range(const v1::Restore& restore,
   const v1::Restore whole = task.restore();
   RestoreCounts counts;
   for (const std::string& keyspace : keyspaces) {
-    if (!KeyRange::from_bounds(whole).overlaps_keyspace(keyspace) || skipped_keyspaces.contains(keyspace))
-      continue;
+    if (!KeyRange::from_bounds(whole).overlaps_keyspace(keyspace)) continue;
     const auto volume_count = volume_counts_.find(keyspace);
     *task.mutable_restore() = narrow_to_keyspace(whole, keyspace);
     task.set_is_target_empty(volume_count == volume_counts_.end());

@@ -26,14 +26,16 @@ class RangeMerger {
         volume_counts_(std::move(volume_counts)),
         verb_(std::move(verb)) {}
 
-  // Merges the range of `restore`, except `skipped_keyspaces`; see run_restore_task(). `comparison` is the
+  // Merges the range of `restore`; see run_restore_task(). `comparison` is the
   // result of an earlier pass, or empty. With `observe_difference`, one thread reads the keys in order.
-  Result<RestoreCounts> merge_range(const v1::Restore& restore,
-                                    const std::set<std::string>& skipped_keyspaces,
-                                    const RestoreCounts& comparison,
+  Result<RestoreCounts> merge_range(const v1::Restore& restore, const RestoreCounts& comparison,
                                     const DifferenceObserver& observe_difference = nullptr);
+  // Like merge_range(), for tasks with RestoreTask.frees_space.
+  Result<RestoreCounts> free_space(const v1::Restore& restore, const RestoreCounts& comparison);
 
  private:
+  Result<RestoreCounts> merge_keyspaces(wire::RestoreTask task, const RestoreCounts& comparison,
+                                        const DifferenceObserver& observe_difference);
   Result<> check_keyspace(std::string_view name) const;
   RestoreTaskContext make_context(uint64_t& reported_count);
   Result<RestoreCounts> merge_keyspace(wire::RestoreTask task, const std::string& keyspace);

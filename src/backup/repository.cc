@@ -9,8 +9,8 @@
 #include <deque>
 #include <future>
 #include <map>
-#include <optional>
 
+#include "common/text.h"
 #include "common/token.h"
 
 namespace twinstore {
@@ -43,6 +43,16 @@ Result<> check_stored_object(ObjectStore& store, const std::string& name, std::s
   if (stored && *stored == object) return {};
   return make_error(ErrorCode::kUnavailable, "{}{} cannot be read back after its write: {}",
                     store.get_address(), name, stored ? "it has other contents" : stored.error().message);
+}
+
+// The catalog is replaced after each segment, so a store that loses recent writes is likely to damage it. The
+// spare changes only with the result of this function: what no reader can find in the other objects.
+std::string describe_layout(const wire::RepositoryCatalog& catalog) {
+  std::string layout = catalog.configuration().SerializeAsString();
+  for (const RepositoryBase& base : catalog.bases())
+    layout += fmt::format(" {}:{}", base.first_segment(), base.version());
+  for (const wire::SegmentSkip& skip : catalog.skips()) layout += fmt::format(" {}", skip.end());
+  return layout;
 }
 
 }  // namespace
@@ -246,21 +256,42 @@ bool Repository::reload_after_expiry() {
   return reload_catalog() && !catalog_.bases().empty() && catalog_.bases(0).first_segment() > first_segment;
 }
 
+// Objects without a catalog may be a backup that its spare can repair, and a new one would replace or delete
+// them.
+Result<> Repository::check_location_is_empty() const {
+  // The listing may omit the spare.
+  const Result<std::string> spare = store_->read_object(kSpareCatalogName);
+  if (spare) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "{} holds a backup without its catalog; copy {} to {}, or choose another location",
+                      location_, kSpareCatalogName, kCatalogName);
+  }
+  if (spare.error().code != ErrorCode::kNotFound) return tl::unexpected(spare.error());
+  return store_->sample_names().and_then([&](const std::vector<std::string>& names) -> Result<> {
+    if (names.empty()) return {};
+    return make_error(
+        ErrorCode::kAlreadyExists,
+        "{} is not empty, and holds no backup that can be continued: it has {}; choose another location",
+        location_, quote_text(names.front()));
+  });
+}
+
+Result<> Repository::check_store() const {
+  return (id_.empty() ? check_location_is_empty() : Result<>()).and_then([&] {
+    return store_->check_features();
+  });
+}
+
 Result<> Repository::write_catalog(wire::RepositoryCatalog catalog) {
   if (id_.empty()) {
-    const Result<std::vector<std::string>> segment_names =
-        store_->create_location().and_then([&] { return store_->list_names(kSegmentPrefix, ""); });
-    if (!segment_names) return tl::unexpected(segment_names.error());
-    // Retention would delete them, although their catalog may be recoverable.
-    if (!segment_names->empty()) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "{} holds a backup's segments, but no catalog; choose another location", location_);
-    }
     catalog.set_repository_id(generate_random_hex(16));
-    return create_message(kCatalogName, catalog).and_then([&] {
-      id_ = catalog.repository_id();
-      return reload_catalog();
-    });
+    return check_location_is_empty()
+        .and_then([&] { return store_->create_location(); })
+        .and_then([&] { return create_message(kCatalogName, catalog); })
+        .and_then([&] {
+          id_ = catalog.repository_id();
+          return reload_catalog();
+        });
   }
   std::string object = cipher_.encrypt_object(kCatalogName, catalog.SerializeAsString());
   Result<> replaced = pin_store().and_then([&](const PinnedStore& pinned) {
@@ -268,29 +299,52 @@ Result<> Repository::write_catalog(wire::RepositoryCatalog catalog) {
       return check_stored_object(*pinned.store, kCatalogName, object);
     });
   });
-  if (replaced) return load_catalog(std::move(object)).map([&] { update_spare_catalog(); });
+  if (replaced) return load_catalog(std::move(object));
   if (replaced.error().code == ErrorCode::kAborted || replaced.error().code == ErrorCode::kNotFound)
     replaced.error().code = ErrorCode::kUnavailable;
   return replaced;
 }
 
-// The catalog is replaced after each segment, so a store that loses recent writes is likely to damage it. The
-// spare changes only with what no reader can find without it. Nothing reads it, because a wrong reply would
-// then select an older state. A failure is repeated with the next write.
-void Repository::update_spare_catalog() {
-  std::vector<uint64_t> layout;
-  for (const RepositoryBase& base : catalog_.bases())
-    layout.insert(layout.end(), {base.first_segment(), base.version()});
-  for (const wire::SegmentSkip& skip : catalog_.skips()) layout.push_back(skip.end());
-  if (layout == spare_layout_) return;
-  const Result<> written = pin_store().and_then([&](const PinnedStore& pinned) {
-    ObjectStore& store = *pinned.store;
-    const Result<std::string> stored = store.read_object(kSpareCatalogName);
-    return (stored ? store.replace_object(kSpareCatalogName, *stored, catalog_object_)
-                   : store.create_object(kSpareCatalogName, catalog_object_))
-        .and_then([&] { return check_stored_object(store, kSpareCatalogName, catalog_object_); });
-  });
-  if (written) spare_layout_ = std::move(layout);
+// Nothing restores from the spare, because a wrong reply would then select an older state.
+Result<> Repository::update_spare_catalog() {
+  std::string layout = describe_layout(catalog_);
+  if (layout == spare_layout_) return {};
+  // The spare is read before the catalog, so that a delayed writer cannot replace a later one.
+  const Result<std::string> stored = store_->read_object(kSpareCatalogName);
+  return pin_store()
+      .and_then([&](const PinnedStore& pinned) -> Result<> {
+        if (pinned.catalog_object != catalog_object_)
+          return make_error(ErrorCode::kAborted, "the catalog has changed");
+        if (stored == catalog_object_) return {};
+        ObjectStore& store = *pinned.store;
+        Result<> written = stored ? store.replace_object(kSpareCatalogName, *stored, catalog_object_)
+                                  : store.create_object(kSpareCatalogName, catalog_object_);
+        // Another process may have written the same.
+        Result<> checked = check_stored_object(store, kSpareCatalogName, catalog_object_);
+        return checked || written ? checked : written;
+      })
+      .map([&] { spare_layout_ = std::move(layout); })
+      .map_error([&](const Error& error) {
+        return Error{ErrorCode::kUnavailable,
+                     fmt::format("cannot update {}/{}: {}", location_, kSpareCatalogName, error.message)};
+      });
+}
+
+Result<bool> Repository::is_spare_catalog_current() const {
+  const auto read_spare = [&] {
+    return store_->read_object(kSpareCatalogName).and_then([&](const std::string& object) {
+      return decode_message<wire::RepositoryCatalog>(kCatalogName, object);
+    });
+  };
+  // The first reply may be wrong.
+  const auto spare = read_spare().or_else([&](const Error&) { return read_spare(); });
+  if (spare && spare->repository_id() == id_) return describe_layout(*spare) == describe_layout(catalog_);
+  if (!spare && !is_object_damage(spare.error())) return tl::unexpected(spare.error());
+  const bool is_missing = !spare && spare.error().code == ErrorCode::kNotFound;
+  // Release 0.2.0 saved neither a configuration nor a spare.
+  if (is_missing && !catalog_.has_configuration()) return false;
+  return make_error(ErrorCode::kDataLoss, "{}/{} is {}; copy {} over it", location_, kSpareCatalogName,
+                    is_missing ? "missing" : "damaged", kCatalogName);
 }
 
 Result<std::vector<std::string>> Repository::list_names(const std::string& prefix,

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "backup/object_cipher.h"
 #include "backup/object_store.h"
 #include "common/ids.h"
+#include "common/runtime.h"
 #include "twinstore/wire/change.pb.h"
 #include "twinstore/wire/repository.pb.h"
 
@@ -18,7 +20,7 @@ inline constexpr size_t kTargetObjectBytes = size_t{16} << 20;
 // Tells the follower that a restore or an undo needs a moment.
 struct RestoreMarker {
   Timestamp source_version = 0;
-  // On the clock of the machine that runs the restore.
+  // The cluster's time, with random low digits. It only gives the marker's age, and does not order markers.
   Timestamp begin_micros = 0;
 
   bool operator==(const RestoreMarker&) const = default;
@@ -59,8 +61,9 @@ class Repository {
   // Identifies the repository in the cluster's status. A copy has another id. It is empty if there is no
   // catalog, and otherwise needs an earlier reload_catalog().
   [[nodiscard]] std::string make_status_id() const;
-  // See ObjectStore::check_features().
-  [[nodiscard]] Result<> check_store() const { return store_->check_features(); }
+  // Fails with kAlreadyExists if the location has no catalog, and is not empty. See also
+  // ObjectStore::check_features().
+  [[nodiscard]] Result<> check_store() const;
   Result<> reload_catalog();
   // Reloads the catalog. Returns true if its oldest base has expired, so that a failed read should be
   // repeated.
@@ -68,6 +71,12 @@ class Repository {
   // The first call creates the repository, and chooses its id. A later one fails with kUnavailable if the
   // stored catalog is not get_catalog(). Call reload_catalog() after any failure.
   Result<> write_catalog(wire::RepositoryCatalog catalog);
+  // Copies the catalog to its spare, unless this object has done so since the last change that a repair
+  // needs.
+  Result<> update_spare_catalog();
+  // Returns whether the spare has all that a repair needs. Fails if it is missing, damaged or another
+  // backup's.
+  [[nodiscard]] Result<bool> is_spare_catalog_current() const;
 
   // A read fails with kNotFound if the object is missing, and a creation with kAlreadyExists if it is not.
   [[nodiscard]] Result<wire::ChangeSegment> read_segment(uint64_t index) const;
@@ -121,7 +130,7 @@ class Repository {
   [[nodiscard]] Result<bool> has_object(const std::string& name) const;
   [[nodiscard]] Result<PinnedStore> pin_store() const;
   Result<> load_catalog(std::string object);
-  void update_spare_catalog();
+  [[nodiscard]] Result<> check_location_is_empty() const;
   [[nodiscard]] Result<> create_message(const std::string& name,
                                         const google::protobuf::Message& message) const;
   // The result is sorted.
@@ -141,8 +150,8 @@ class Repository {
   wire::RepositoryCatalog catalog_;
   // `catalog_` as it is stored.
   std::string catalog_object_;
-  // The bases and skips of the spare catalog, if this object has written it.
-  std::vector<uint64_t> spare_layout_;
+  // What a repair needs of the spare catalog, if this object has written it.
+  std::optional<std::string> spare_layout_;
   bool accepts_unchecked_bases_ = false;
 };
 
@@ -152,6 +161,14 @@ bool is_object_damage(const Error& error);
 uint64_t pass_skip(const wire::RepositoryCatalog& catalog, uint64_t index);
 // The index after the last segment before `end` that is not skipped.
 uint64_t rewind_skip(const wire::RepositoryCatalog& catalog, uint64_t end);
+// Whether `age` has passed since the completion of `base`, a RepositoryBase or an Origin. `now` is this
+// machine's time. After the cluster's clocks were ahead its versions advance slowly, so either clock
+// suffices.
+template <typename Base>
+bool has_reached_age(const wire::RepositoryCatalog& catalog, const Base& base, Duration age, Timestamp now) {
+  return catalog.saved_version() >= base.version() + age / 1us ||
+         (base.finish_micros() != 0 && now >= base.finish_micros() + age / 1us);
+}
 uint64_t count_base_chunks(const RepositoryBase& base);
 // Starts the names of the partition's chunks. It is equal in all bases that have those chunks.
 std::string get_chunk_prefix(const RepositoryBase& base, int partition);

@@ -92,7 +92,11 @@ void RepositoryWriter::stop_jobs() {
 Result<> RepositoryWriter::store_catalog(const Catalog& catalog) {
   Result<> written = repository_.write_catalog(catalog);
   needs_resume_ |= !written;
-  if (written) catalog_ = catalog;
+  if (!written) return written;
+  catalog_ = catalog;
+  // The segments must go on, so a failure only stops the deletions until a later call succeeds.
+  if (const Result<> copied = repository_.update_spare_catalog(); !copied)
+    report_notice_(copied.error().message);
   return written;
 }
 
@@ -224,6 +228,7 @@ Result<> RepositoryWriter::complete_base(const RepositoryBase& written, Timestam
   *base.mutable_partitions() = written.partitions();
   base.set_version(written.version());
   base.set_record_count(written.record_count());
+  base.set_finish_micros(now);
   // Each chunk was read back after its write.
   base.mutable_chunk_pass()->set_cursor(count_base_chunks(base));
   base.mutable_chunk_pass()->set_finish_micros(now);
@@ -316,7 +321,8 @@ Result<> RepositoryWriter::start_deletion(const MaintenancePlan& plan, Timestamp
     if (Result<> stored = store_catalog(expire_bases(plan.catalog, plan.expired_bases)); !stored)
       return stored;
   }
-  if (catalog_.expired_bases().empty()) return {};
+  // An outdated spare may have no other bases than the expired ones.
+  if (catalog_.expired_bases().empty() || !repository_.update_spare_catalog()) return {};
   const Result<bool> is_marked =
       has_marker_before_bases(repository_, catalog_, std::min(now, catalog_.saved_version()));
   if (!is_marked) return tl::unexpected(is_marked.error());

@@ -91,11 +91,14 @@ class OutcomeSender {
 
 }  // namespace
 
+Result<v1::ListRestoresResponse> fetch_restores(BlockingClient& client, CallOptions options) {
+  return client.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options);
+}
+
 Result<ClusterIdentity> identify_clusters(BlockingClient& client, CallOptions options, v1::Restore& restore) {
   const auto routes = client.get_routes(options);
   if (!routes) return tl::unexpected(routes.error());
-  const auto list =
-      client.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options);
+  const auto list = fetch_restores(client, options);
   if (!list) return tl::unexpected(list.error());
   ClusterIdentity cluster{routes->cluster_id(), list->creation_micros()};
   // A backup of release 0.2.0 has only the cluster's id. One from before this cluster's creation is
@@ -106,9 +109,10 @@ Result<ClusterIdentity> identify_clusters(BlockingClient& client, CallOptions op
   return cluster;
 }
 
-Result<std::vector<RestoreSession>> RestoreSession::begin_sessions(
-    BlockingClient& client, CallOptions options, v1::Restore restore, bool has_outcomes,
-    const std::vector<std::string>& keyspaces) {
+Result<std::vector<RestoreSession>> RestoreSession::begin_sessions(BlockingClient& client,
+                                                                   CallOptions options, v1::Restore restore,
+                                                                   bool has_outcomes,
+                                                                   const std::vector<v1::Restore>& ranges) {
   const Result<ClusterIdentity> cluster = identify_clusters(client, options, restore);
   if (!cluster) return tl::unexpected(cluster.error());
   RestoreSession whole(client, options, restore);
@@ -127,18 +131,14 @@ Result<std::vector<RestoreSession>> RestoreSession::begin_sessions(
   restore.set_begin_version(snapshot->snapshot_version());
   restore.set_updates_outcomes(true);
   std::vector<RestoreSession> sessions;
-  sessions.reserve(keyspaces.size());
-  for (const std::string& keyspace : keyspaces)
-    sessions.push_back({client, options, narrow_to_keyspace(restore, keyspace)});
-  if (keyspaces.empty()) sessions.push_back({client, options, restore});
+  sessions.reserve(ranges.size());
+  for (const v1::Restore& range : ranges)
+    sessions.push_back({client, options, replace_range(restore, range)});
   for (RestoreSession& session : sessions) session.restore_.set_id(generate_restore_id());
   // The second snapshot waits for the writes that their owners admitted before they knew of the restore.
   return whole.announce_restores(sessions)
       .and_then([&] { return whole.probe_snapshot(); })
-      .and_then([&](const v1::ScanResponse&) {
-        return client.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(),
-                                                           options);
-      })
+      .and_then([&](const v1::ScanResponse&) { return fetch_restores(client, options); })
       .map([&](const v1::ListRestoresResponse& list) {
         for (RestoreSession& session : sessions) {
           session.restorer_ =

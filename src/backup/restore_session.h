@@ -5,6 +5,8 @@
 
 namespace twinstore {
 
+Result<v1::ListRestoresResponse> fetch_restores(BlockingClient& client, CallOptions options);
+
 // Returns the identity of the cluster of `client`, and completes that of the source of `restore`.
 Result<ClusterIdentity> identify_clusters(BlockingClient& client, CallOptions options, v1::Restore& restore);
 
@@ -15,13 +17,13 @@ class RestoreSession {
   // Passes outcomes to its argument in key order.
   using OutcomeSource = std::function<Result<>(const std::function<Result<>(v1::Record&)>&)>;
 
-  // Begins one session for each of `keyspaces`, in one map revision, or without keyspaces one for the whole
-  // range of `restore`. That needs no id, begin_version and end_version. From then until its
+  // Begins one session for the prefix, start_key and end_key of each of `ranges`, in one map revision. They
+  // lie within `restore`, which needs no id, begin_version and end_version. From then until its
   // finish_restore(), only a session writes its range. `has_outcomes` is false for a backup format without
   // outcomes.
   static Result<std::vector<RestoreSession>> begin_sessions(BlockingClient& client, CallOptions options,
                                                             v1::Restore restore, bool has_outcomes,
-                                                            const std::vector<std::string>& keyspaces = {});
+                                                            const std::vector<v1::Restore>& ranges);
 
   // See OutcomeRestorer.
   void record_difference(std::string_view key, bool is_kept) { restorer_->record_difference(key, is_kept); }

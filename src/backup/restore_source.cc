@@ -21,8 +21,18 @@ Result<> narrow_range(v1::Restore& description, const v1::ScanRequest& selection
   return {};
 }
 
+v1::Restore replace_range(v1::Restore restore, const v1::Restore& range) {
+  restore.set_prefix(range.prefix());
+  restore.set_start_key(range.start_key());
+  restore.set_end_key(range.end_key());
+  return restore;
+}
+
 v1::Restore narrow_to_keyspace(v1::Restore restore, const std::string& keyspace) {
   restore.set_prefix(std::max(restore.prefix(), keyspace + '/'));
+  // The ranges overlap, so a bound outside the keyspace excludes none of its keys.
+  if (get_keyspace_name(restore.start_key()) != keyspace) restore.clear_start_key();
+  if (get_keyspace_name(restore.end_key()) != keyspace) restore.clear_end_key();
   return restore;
 }
 

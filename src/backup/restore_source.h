@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "common/ids.h"
 #include "common/key_range.h"
 #include "twinstore/wire/backup_task.pb.h"
 #include "upgrade/backup/backup_directory.h"
@@ -19,8 +20,10 @@ struct RestoreSource {
     return read_range(KeyRange::from_bounds(description), handle_record);
   }
 
-  // The key range and the fields named source_*.
+  // The key range, the job_id, and the fields named source_*.
   v1::Restore description;
+  // Of a continuous backup: the first moment of the base that it reads.
+  Timestamp base_version = 0;
   // False for backup format 2, whose source_version is also inexact.
   bool has_outcomes = true;
   // Has every keyspace with records, unless there is no `repository`. A count of 0 is unknown.
@@ -41,6 +44,9 @@ struct RestoreSource {
 
 // The keys that are both in `description` and in `selection`. Fails if there is none.
 Result<> narrow_range(v1::Restore& description, const v1::ScanRequest& selection);
+
+// `restore` with the prefix, start_key and end_key of `range`.
+v1::Restore replace_range(v1::Restore restore, const v1::Restore& range);
 
 // `keyspace` overlaps the range of `restore`.
 v1::Restore narrow_to_keyspace(v1::Restore restore, const std::string& keyspace);

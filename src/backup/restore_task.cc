@@ -106,7 +106,7 @@ class RestoreTaskRun {
     counts_.set_newest_version(std::max(counts_.newest_version(), record.version()));
     if (*stored == nullptr || (*stored)->key() != record.key()) {
       counts_.set_missing_count(counts_.missing_count() + 1);
-      return add_difference(record, false);
+      return task_.frees_space() ? Result<>() : add_difference(record, false);
     }
     reader_->skip_record();
     if (is_same_value((*stored)->value(), record.value())) {
@@ -114,6 +114,10 @@ class RestoreTaskRun {
       return {};
     }
     counts_.set_different_count(counts_.different_count() + 1);
+    if (task_.frees_space()) {
+      if ((*stored)->value().ByteSizeLong() <= record.value().ByteSizeLong()) return {};
+      record.clear_value();
+    }
     return add_difference(record, true);
   }
 

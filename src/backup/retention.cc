@@ -24,8 +24,7 @@ Timestamp get_retained_version(const wire::RepositoryCatalog& catalog,
   const std::vector<RestoreEntry> entries = decode_restores(restores, cluster);
   for (auto entry = entries.begin(); entry != entries.end(); ++entry) {
     const v1::Restore& restore = entry->restore;
-    const bool has_ended = std::any_of(entry, entries.end(),
-                                       [&](const RestoreEntry& later) { return later.ends_restore(*entry); });
+    const bool has_ended = find_remainder({entry, entries.end()}).ranges.empty();
     // A restore under other keys names no source.
     const bool may_read_repository =
         entry->cluster == cluster && !restore.is_summary() &&
@@ -45,36 +44,6 @@ Result<Timestamp> read_marked_version(const Repository& repository, Timestamp ol
     }
     return oldest_version;
   });
-}
-
-Result<> create_required_marker(const Repository& repository, const RestoreMarker& marker,
-                                const v1::Restore& restore) {
-  const Result<std::vector<RestoreMarker>> markers =
-      repository.create_marker(marker, restore).and_then([&] { return repository.list_markers(); });
-  if (markers && std::ranges::count(*markers, marker) > 0) return {};
-  std::ignore = repository.remove_marker(marker);
-  return make_error(
-      ErrorCode::kFailedPrecondition,
-      "cannot write the marker that keeps `backup follow` from deleting what this command reads: "
-      "{}. Make {} writable, or stop its follower and add --without-marker",
-      markers ? "the store's listing omits it" : markers.error().message, repository.get_location());
-}
-
-Result<> remove_ended_markers(const Repository& repository, const v1::Restore& restore) {
-  const Result<std::vector<RestoreMarker>> markers = repository.list_markers();
-  if (!markers) return tl::unexpected(markers.error());
-  for (const RestoreMarker& marker : *markers) {
-    // Another restore may have removed it, or another user may own it.
-    const Result<v1::Restore> other = repository.read_marker(marker);
-    if (!other || marker.begin_micros > restore.begin_version()) continue;
-    const KeyRange range = KeyRange::from_bounds(*other);
-    if (other->cluster_id() != restore.cluster_id() ||
-        other->creation_micros() != restore.creation_micros() ||
-        KeyRange::from_bounds(restore).intersect(range) != range)
-      continue;
-    if (Result<> removed = repository.remove_marker(marker); !removed) return removed;
-  }
-  return {};
 }
 
 Result<bool> has_marker_before_bases(const Repository& repository, const wire::RepositoryCatalog& catalog,

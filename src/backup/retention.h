@@ -18,14 +18,6 @@ Timestamp get_retained_version(const wire::RepositoryCatalog& catalog,
 Result<Timestamp> read_marked_version(const Repository& repository, Timestamp oldest_version,
                                       Timestamp current_version);
 
-// Fails, with advice for the operator, unless the follower will find `marker`.
-Result<> create_required_marker(const Repository& repository, const RestoreMarker& marker,
-                                const v1::Restore& restore);
-
-// Removes the markers of `restore`, which has finished, and of the restores that it ends. It needs its key
-// range, its cluster, and its marker's time as begin_version.
-Result<> remove_ended_markers(const Repository& repository, const v1::Restore& restore);
-
 // Whether a marker needs a version before the first base of `catalog`. A command creates its marker before it
 // reads the catalog, so once `catalog` is stored, a false result permits delete_expired_objects().
 Result<bool> has_marker_before_bases(const Repository& repository, const wire::RepositoryCatalog& catalog,

@@ -163,6 +163,12 @@ class S3ObjectStore final : public ObjectStore {
     }
   }
 
+  Result<std::vector<std::string>> sample_names() override {
+    Result<std::vector<std::string>> names = list_names("", "");
+    if (names) std::erase_if(*names, [](const std::string& name) { return name.starts_with(kProbePrefix); });
+    return names;
+  }
+
   Result<std::string> read_object(const std::string& name) override {
     return call("GET", settings_.base_url + name).map([](S3Response response) {
       return std::move(response.body);

@@ -28,6 +28,7 @@ std::optional<Partition> find_full_partition(const RepositoryBase& base, int ind
     Partition full = partition;
     full.mutable_origin()->set_first_segment(base.first_segment());
     full.mutable_origin()->set_version(base.version());
+    full.mutable_origin()->set_finish_micros(base.finish_micros());
     full.mutable_origin()->set_partition(index);
     return full;
   }
@@ -42,7 +43,8 @@ std::optional<Partition> find_full_partition(const RepositoryBase& base, int ind
 
 }  // namespace
 
-void add_shared_partitions(const wire::RepositoryCatalog& catalog, Duration max_age, RepositoryBase& base) {
+void add_shared_partitions(const wire::RepositoryCatalog& catalog, Duration max_age, Timestamp now,
+                           RepositoryBase& base) {
   auto complete_bases =
       catalog.bases() | std::views::filter([](const RepositoryBase& other) { return other.version() != 0; });
   if (max_age == 0s || complete_bases.empty() ||
@@ -55,7 +57,7 @@ void add_shared_partitions(const wire::RepositoryCatalog& catalog, Duration max_
     if (found == previous.partitions().end()) continue;
     std::optional<Partition> full =
         find_full_partition(previous, static_cast<int>(found - previous.partitions().begin()));
-    if (!full || catalog.saved_version() >= full->origin().version() + max_age / 1us ||
+    if (!full || has_reached_age(catalog, full->origin(), max_age, now) ||
         static_cast<double>(full->large_byte_count()) <=
             kMinLargeFraction * static_cast<double>(full->byte_count()))
       continue;

@@ -15,8 +15,6 @@
 namespace twinstore {
 namespace {
 
-namespace fs = std::filesystem;
-
 // A run fails once it has lost this many snapshots.
 constexpr int kMaxSnapshotCount = 5;
 
@@ -57,11 +55,21 @@ Result<RepositoryBase> open_snapshots(BlockingClient& client, CallOptions option
           return response.snapshot_version();
         });
   };
-  const Result<uint64_t> version = limit_partition_count(client, options, range).and_then(open_snapshot);
+  const auto open_records = [&] {
+    return limit_partition_count(client, options, range).and_then(open_snapshot);
+  };
+  Result<uint64_t> version = open_records();
+  if (version && base.partitions().empty()) {
+    // A range without volumes has no snapshot, and had no records at any earlier version of the cluster.
+    version = client.read_current_version("", options).and_then([&](uint64_t earlier_version) {
+      return open_records().map([&](uint64_t opened) {
+        return base.partitions().empty() ? std::max<uint64_t>(earlier_version, 1) : opened;
+      });
+    });
+  }
   if (!version) return tl::unexpected(version.error());
   const bool has_volumes = !base.partitions().empty();
-  manifest.set_snapshot_micros(has_volumes ? *version
-                                           : std::chrono::system_clock::now().time_since_epoch() / 1us);
+  manifest.set_snapshot_micros(*version);
   // The keyspaces are listed after the records' snapshot, so they include all of its keyspaces.
   const auto listing =
       client.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options);
@@ -167,37 +175,42 @@ Result<> finish_snapshot(const ClientFactory& create_client, CallOptions options
   base->set_version(manifest.snapshot_micros());
   *catalog.mutable_bases(0) = std::move(*base);
   catalog.clear_expired_bases();
-  return repository.write_catalog(catalog);
+  return repository.write_catalog(catalog).and_then([&] { return repository.update_spare_catalog(); });
 }
 
-// Fails unless `repository` is unused, or holds an interrupted backup of `range` in the cluster.
-Result<> check_location(const Repository& repository, const std::string& cluster_id,
-                        const v1::ScanRequest& range) {
+// Fails unless `repository` has no catalog, or holds an interrupted backup of `range` in the cluster.
+Result<> check_location(Repository& repository, const std::string& cluster_id, const v1::ScanRequest& range) {
   const auto refuse_location = [&](std::string_view state) {
     return make_error(ErrorCode::kAlreadyExists, "{} {}; choose another location", repository.get_location(),
                       state);
   };
   const wire::RepositoryCatalog& catalog = repository.get_catalog();
-  if (!catalog.repository_id().empty()) {
-    const v1::ScanRequest& scan = catalog.snapshot().scan();
-    if (!catalog.has_snapshot()) return refuse_location("holds a continuous backup");
-    if (catalog.snapshot().is_complete()) return refuse_location("holds a complete backup");
-    if (std::tie(catalog.cluster_id(), scan.prefix(), scan.start_key(), scan.end_key()) !=
-        std::tie(cluster_id, range.prefix(), range.start_key(), range.end_key()))
-      return refuse_location("holds part of a backup of another cluster or key range");
-    return {};
+  if (catalog.repository_id().empty()) return {};
+  const v1::ScanRequest& scan = catalog.snapshot().scan();
+  if (!catalog.has_snapshot()) return refuse_location("holds a continuous backup");
+  const bool is_same_backup =
+      std::tie(catalog.cluster_id(), scan.prefix(), scan.start_key(), scan.end_key()) ==
+      std::tie(cluster_id, range.prefix(), range.start_key(), range.end_key());
+  if (!catalog.snapshot().is_complete())
+    return is_same_backup ? Result<>()
+                          : refuse_location("holds part of a backup of another cluster or key range");
+  // A run may have been interrupted before this last step.
+  return (is_same_backup ? repository.update_spare_catalog() : Result<>()).and_then([&]() -> Result<> {
+    return refuse_location("holds a complete backup");
+  });
+}
+
+// Only a further page shows that the cluster still has the snapshot, and so that it was read within 60 s.
+Result<> check_snapshot_has_pages(const Repository& repository) {
+  const RepositoryBase& base = repository.get_catalog().bases(0);
+  for (int partition = 0; partition < base.partitions_size(); ++partition) {
+    const Result<bool> is_last = repository.count_chunks(base, partition).and_then([&](uint64_t count) {
+      return count == 0 ? false
+                        : repository.read_chunk(base, partition, count - 1).map(&wire::BaseChunk::is_last);
+    });
+    if (!is_last.value_or(false)) return is_last.map([](bool) {});
   }
-  if (!repository.is_directory()) return {};
-  std::error_code error;
-  for (const fs::directory_entry& entry : fs::directory_iterator(repository.get_location(), error)) {
-    const std::string name = entry.path().filename();
-    if (name != "lost+found" && !(name.starts_with("catalog.") && name.ends_with(".tmp")))
-      return refuse_location("is not empty, and holds no backup that can be continued");
-  }
-  // Another user's directory, or one on a file system without modes, stays as it is. The files are private
-  // too.
-  fs::permissions(repository.get_location(), fs::perms::owner_all, error);
-  return {};
+  return make_error(ErrorCode::kAborted, "its snapshot has been closed for an unknown time");
 }
 
 // A scan numbers the initial volumes in the order of the manifest's keyspaces, and deals them to its
@@ -234,7 +247,9 @@ Result<wire::BackupManifest> create_backup(const ClientFactory& create_client, C
   const auto get_manifest = [&] { return repository.get_catalog().snapshot(); };
   if (repository.get_catalog().has_snapshot()) {
     observer.report_notice("resuming the interrupted backup");
-    const Result<> resumed = finish_snapshot(create_client, options, repository, observer, nodes);
+    const Result<> resumed = check_snapshot_has_pages(repository).and_then([&] {
+      return finish_snapshot(create_client, options, repository, observer, nodes);
+    });
     if (resumed ||
         (resumed.error().code != ErrorCode::kAborted && resumed.error().code != ErrorCode::kDataLoss))
       return resumed.map(get_manifest);

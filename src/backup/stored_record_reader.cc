@@ -16,6 +16,18 @@ v1::ScanRequest make_outcome_scan(const std::string& keyspace) {
   return request;
 }
 
+StoredRecordReader::~StoredRecordReader() {
+  if (!request_.page_token().empty()) unused_tokens_.push_back(request_.page_token());
+  request_.set_release_snapshot(true);
+  for (const std::string& token : unused_tokens_) {
+    request_.set_page_token(token);
+    // After a failure, the snapshots expire.
+    if (!client_.scan_page(request_, {options_.priority, BlockingClient::kReleaseTimeout},
+                           [](const Error&) { return false; }))
+      return;
+  }
+}
+
 Result<const v1::Record*> StoredRecordReader::peek_record() {
   while (index_ >= page_.records_size() && !is_last_page_) {
     if (Result<> fetched = fetch_page(); !fetched) return tl::unexpected(fetched.error());
@@ -35,6 +47,9 @@ Result<v1::ScanResponse> StoredRecordReader::scan_page() {
                         snapshot->partition_tokens_size(), partition_count_);
     }
     request_.set_page_token(snapshot->partition_tokens(partition_index_));
+    unused_tokens_.clear();
+    std::ranges::remove_copy(snapshot->partition_tokens(), std::back_inserter(unused_tokens_),
+                             request_.page_token());
   }
   return client_.scan_bulk_page(request_, options_, [] {});
 }

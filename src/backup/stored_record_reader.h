@@ -19,6 +19,10 @@ class StoredRecordReader {
         request_(std::move(request)),
         partition_count_(partition_count),
         partition_index_(partition_index) {}
+  StoredRecordReader(const StoredRecordReader&) = delete;
+  StoredRecordReader& operator=(const StoredRecordReader&) = delete;
+  // Releases its snapshots, which keep the space of the records that a restore deletes.
+  ~StoredRecordReader();
 
   // Returns null at the end of the range.
   Result<const v1::Record*> peek_record();
@@ -33,6 +37,8 @@ class StoredRecordReader {
   v1::ScanRequest request_;
   int partition_count_;
   int partition_index_;
+  // Of the other partitions.
+  std::vector<std::string> unused_tokens_;
   v1::ScanResponse page_;
   std::string last_key_;
   int index_ = 0;

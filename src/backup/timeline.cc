@@ -26,7 +26,8 @@ Result<Timeline> make_timeline(const Repository& repository, const RepositoryBas
                   .last_version = last->complete_version(),
                   .next_token = last->next_token(),
                   .restores = last->restores(),
-                  .creation_micros = last->creation_micros()};
+                  .creation_micros = last->creation_micros(),
+                  .expiry_timestamp = last->expiry_timestamp()};
 }
 
 // The lowest index in [first, end) from which every undamaged segment satisfies `is_reached`, or `end`.

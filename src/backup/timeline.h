@@ -23,6 +23,7 @@ struct Timeline {
   std::string next_token;
   google::protobuf::RepeatedPtrField<v1::Restore> restores;
   uint64_t creation_micros = 0;
+  Timestamp expiry_timestamp = 0;
   // The catalog's bases that have lost a chunk. Their other chunks may still restore some prefixes.
   std::set<const RepositoryBase*> damaged_bases;
 };

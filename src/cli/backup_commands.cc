@@ -1,13 +1,16 @@
 // twinstore backup create, verify and restore.
 
 #include <fmt/chrono.h>
+#include <unistd.h>
 
 #include "backup/backup.h"
 #include "backup/base_writer.h"
 #include "backup/cluster_configuration.h"
+#include "backup/job_selection.h"
 #include "backup/moment_source.h"
+#include "backup/repository_verifier.h"
+#include "backup/restore_marker.h"
 #include "backup/restore_session.h"
-#include "backup/retention.h"
 #include "backup/snapshot_backup.h"
 #include "backup/timeline.h"
 #include "cli/client_command.h"
@@ -16,7 +19,6 @@
 #include "cli/path_argument.h"
 #include "cli/repository_arguments.h"
 #include "cli/termination.h"
-#include "common/map_settings.h"
 #include "common/text.h"
 
 namespace twinstore {
@@ -24,7 +26,7 @@ namespace {
 
 struct BackupArguments : RepositoryArguments {
   std::optional<Timestamp> version;
-  std::string target_keyspace;
+  JobArguments job;
   v1::ScanRequest range;
   uint32_t partition_count = 0;
   ExistingRecords existing = ExistingRecords::kRefuse;
@@ -45,7 +47,7 @@ int print_manifest(const wire::BackupManifest& manifest, bool is_json) {
   return 0;
 }
 
-int print_counts(const RestoreCounts& counts, const BackupArguments& arguments, bool is_json) {
+void print_counts(const RestoreCounts& counts, const BackupArguments& arguments, bool is_json) {
   if (!counts.finished_keyspaces().empty()) {
     fmt::print(stderr, "This run continues an interrupted one, without the keyspaces that it finished: {}\n",
                fmt::join(counts.finished_keyspaces(), ", "));
@@ -53,7 +55,7 @@ int print_counts(const RestoreCounts& counts, const BackupArguments& arguments, 
   if (is_json) {
     fmt::print("{{\"missingCount\":{},\"equalCount\":{},\"differentCount\":{},\"extraCount\":{}}}\n",
                counts.missing_count(), counts.equal_count(), counts.different_count(), counts.extra_count());
-    return 0;
+    return;
   }
   const bool is_replacing = arguments.existing == ExistingRecords::kReplace;
   fmt::print(
@@ -62,7 +64,6 @@ int print_counts(const RestoreCounts& counts, const BackupArguments& arguments, 
       arguments.is_dry_run ? "Dry run" : "Restored", counts.missing_count(), counts.equal_count(),
       counts.different_count(), is_replacing ? "replaced" : "kept", counts.extra_count(),
       is_replacing ? "deleted" : "kept");
-  return 0;
 }
 
 Result<int> run_create(const BackupArguments& arguments, const ClientArguments& client_arguments) {
@@ -85,33 +86,47 @@ Result<int> run_create(const BackupArguments& arguments, const ClientArguments& 
       });
 }
 
-// The result refers to `repository`, which stays empty for a backup of format 2 or 3.
-Result<RestoreSource> open_source(const BackupArguments& arguments, std::optional<Repository>& repository,
-                                  const std::function<Result<Duration>()>& get_outcome_retention) {
-  const BackupDirectory directory(arguments.location);
-  if (arguments.key_file.empty() && directory.has_manifest())
-    return open_backup_source(directory, arguments.range);
-  return arguments.open_existing().and_then([&](Repository opened) {
-    if (repository.emplace(std::move(opened)).get_catalog().has_snapshot() && !arguments.version)
-      return open_snapshot_source(*repository, arguments.range);
-    return get_outcome_retention()
-        .and_then([&](Duration retention) {
-          if (arguments.restores_configuration) {
-            const wire::ClusterSettings& saved = repository->get_catalog().configuration();
-            retention = std::max(retention, parse_settings(saved.values()).outcome_retention);
-          }
-          return open_moment_source(*repository, arguments.version, arguments.range, arguments.work_directory,
-                                    retention);
-        })
-        .map([](RestoreSource source) {
-          fmt::print(stderr, "The records are as of {}\n",
-                     format_moment(source.description.source_version()));
-          return source;
-        });
-  });
+// `restores` are the cluster's.
+Result<RestoreSource> open_continuous_source(const BackupArguments& arguments, const Repository& repository,
+                                             const RestoreList& restores) {
+  Result<std::optional<Timestamp>> version = arguments.version;
+  if (!arguments.version) {
+    version = describe_selection(repository, arguments.range).and_then([&](const v1::Restore& description) {
+      return find_job_moment(restores, description, arguments.job);
+    });
+  }
+  if (!version) return tl::unexpected(version.error());
+  Result<RestoreSource> source =
+      open_moment_source(repository, *version, arguments.range, arguments.work_directory);
+  if (source)
+    fmt::print(stderr, "The records are as of {}\n", format_moment(source->description.source_version()));
+  return source;
 }
 
-// Reads every record and outcome of a snapshot backup.
+// The result refers to `repository`, which stays empty for a backup of format 2 or 3.
+Result<RestoreSource> open_source(BlockingClient& client, CallOptions options,
+                                  const BackupArguments& arguments, std::optional<Repository>& repository) {
+  const BackupDirectory directory(arguments.location);
+  if (!arguments.key_file.empty() || !directory.has_manifest()) {
+    Result<Repository> opened = arguments.open_existing();
+    if (!opened) return tl::unexpected(opened.error());
+    repository.emplace(std::move(*opened));
+  }
+  const auto list = fetch_restores(client, options);
+  if (!list) return tl::unexpected(list.error());
+  const bool is_snapshot = !repository || (repository->get_catalog().has_snapshot() && !arguments.version);
+  Result<RestoreSource> source = !is_snapshot
+                                     ? open_continuous_source(arguments, *repository, list->restores())
+                                 : repository ? open_snapshot_source(*repository, arguments.range)
+                                              : open_backup_source(directory, arguments.range);
+  if (!source) return source;
+  source->description.set_job_id(select_job_id(list->restores(), source->description, arguments.job,
+                                               !is_snapshot && !arguments.version));
+  if (arguments.job.target_keyspace.empty()) return source;
+  return rename_keyspace(*source, arguments.job.target_keyspace);
+}
+
+// Reads every record and outcome of a backup of format 2 or 3.
 Result<int> verify_snapshot(const wire::BackupManifest& manifest, const Result<RestoreSource>& source,
                             bool is_json) {
   if (!source) return tl::unexpected(source.error());
@@ -137,38 +152,51 @@ Result<int> run_verify(const BackupArguments& arguments) {
     });
   }
   Result<Repository> repository = Repository::open_existing(arguments.location, arguments.key_file);
-  if (repository && repository->get_catalog().has_snapshot()) {
-    return verify_snapshot(repository->get_catalog().snapshot(), open_snapshot_source(*repository, {}),
-                           arguments.is_json);
-  }
-  return repository.and_then(verify_repository).map([&](uint64_t object_count) {
+  if (!repository) return tl::unexpected(repository.error());
+  return verify_repository(*repository, make_backup_observer()).map([&](uint64_t object_count) {
+    if (repository->get_catalog().has_snapshot())
+      return print_manifest(repository->get_catalog().snapshot(), arguments.is_json);
     fmt::print(fmt::runtime(arguments.is_json ? "{{\"objectCount\":{}}}\n" : "{} objects are intact\n"),
                object_count);
     return 0;
   });
 }
 
-// Makes the follower retain the moment of `restore`. Returns the marker's contents.
-Result<v1::Restore> retain_moment(BlockingClient& client, CallOptions options,
-                                  const BackupArguments& arguments, v1::Restore restore) {
+// Makes the follower retain the base and the segments that `source` reads. It reloads `repository`, which
+// therefore must not be that of `source`.
+Result<OwnedMarker> retain_source(BlockingClient& client, CallOptions options, Repository& repository,
+                                  const RestoreSource& source) {
+  v1::Restore restore = source.description;
   const Result<ClusterIdentity> cluster = identify_clusters(client, options, restore);
   if (!cluster) return tl::unexpected(cluster.error());
-  // The restore's source refers to the catalog of another Repository, which must not be reloaded.
-  Result<Repository> repository = Repository::open_existing(arguments.location, arguments.key_file);
-  if (!repository) return tl::unexpected(repository.error());
-  restore.clear_source_restores();
   restore.set_cluster_id(cluster->id);
   restore.set_creation_micros(cluster->creation_micros);
-  restore.set_begin_version(std::chrono::system_clock::now().time_since_epoch() / 1us);
-  const RestoreMarker marker{restore.source_version(), restore.begin_version()};
-  if (Result<> created = create_required_marker(*repository, marker, restore); !created)
-    return tl::unexpected(created.error());
-  // The moment may have expired before the marker existed.
-  const Result<Timeline> timeline = repository->reload_catalog().and_then(
-      [&] { return find_timeline(*repository, marker.source_version); });
-  if (timeline) return restore;
-  std::ignore = repository->remove_marker(marker);
+  Result<OwnedMarker> marker =
+      read_cluster_version(client, options, restore.prefix()).and_then([&](Timestamp now) {
+        return OwnedMarker::create(repository, source.base_version, now, restore);
+      });
+  if (!marker) return marker;
+  // The base may have expired before the marker existed.
+  const Result<Timeline> timeline =
+      repository.reload_catalog()
+          .and_then([&] { return find_timeline(repository, restore.source_version()); })
+          .and_then([&](const Timeline& found) -> Result<Timeline> {
+            if (std::ranges::count(repository.get_catalog().bases(), source.base_version,
+                                   &RepositoryBase::version) > 0)
+              return found;
+            return make_error(ErrorCode::kAborted, "the base of {} has just expired; run the command again",
+                              format_moment(source.base_version));
+          });
+  if (timeline) return marker;
+  std::ignore = marker->remove_own_marker();
   return tl::unexpected(timeline.error());
+}
+
+// Fails with `error` unless that is the refusal to write the keys that another run has finished.
+Result<int> report_refused_rerun(const Error& error) {
+  if (error.code != ErrorCode::kAlreadyExists) return tl::unexpected(error);
+  fmt::print(stderr, "twinstore: {}.\nNothing was restored.\n", error.message);
+  return kExitConditionFailed;
 }
 
 // Fails if nothing was restored. Otherwise it returns the exit code.
@@ -185,17 +213,20 @@ Result<int> restore_source(BlockingClient& client, const RestoreSource& source,
     }
     configuration.emplace(client, options, *source.repository, observer.report_notice);
     restore_options.added_keyspaces = list_saved_keyspaces(*source.repository);
-    restore_options.prepare_service =
-        std::bind_front(&ConfigurationRestorer::restore_tokens, &*configuration);
+    restore_options.prepare_service = std::bind_front(&ConfigurationRestorer::restore_tokens, &*configuration,
+                                                      KeyRange::from_bounds(source.description));
   }
   const std::unique_ptr<TaskDispatcher> nodes =
       source.parts.empty() ? nullptr : find_task_nodes(client_arguments, *source.repository, client);
   restore_options.nodes = nodes.get();
-  Result<RestoreCounts> counts =
-      compare_backup(client, options, source, arguments.existing, observer, restore_options);
+  Result<RestoreCounts> counts = compare_backup(client, options, source, observer, restore_options);
   if (counts && !arguments.has_no_pending_resends)
     counts = check_resend_safety(client, options, source, *counts).map([&] { return *counts; });
   if (!counts) return tl::unexpected(counts.error());
+  if (const Result<> checked = check_rerun(client, options, source, arguments.existing, *counts); !checked) {
+    Result<int> exit_code = report_refused_rerun(checked.error());
+    if (!exit_code || !arguments.is_dry_run) return exit_code;
+  }
   if (arguments.existing == ExistingRecords::kRefuse && !counts->first_conflict_key().empty()) {
     fmt::print(
         stderr,
@@ -211,8 +242,20 @@ Result<int> restore_source(BlockingClient& client, const RestoreSource& source,
       return restore_backup(client, options, source, arguments.existing, *counts, observer, restore_options);
     });
   }
-  if (counts) return print_counts(*counts, arguments, client_arguments.is_json);
-  if (counts.error().code == ErrorCode::kPermissionDenied) return tl::unexpected(counts.error());
+  if (counts) {
+    if (configuration && !arguments.is_dry_run) configuration->report_omitted_tokens();
+    print_counts(*counts, arguments, client_arguments.is_json);
+    // The caller reports a failure of the output, and advises a rerun.
+    if (std::fflush(stdout) != 0) return 0;
+    // Once the job may be closed, a signal must not advise one.
+    set_termination_handler([](int) { _exit(0); });
+    if (const Result<> closed = close_restore_job(client, options, *counts); !closed)
+      fmt::print(stderr, "twinstore: to repeat this restore later, you may need --job-name: {}\n",
+                 closed.error().message);
+    return 0;
+  }
+  if (counts.error().code == ErrorCode::kPermissionDenied || counts.error().code == ErrorCode::kAlreadyExists)
+    return report_refused_rerun(counts.error());
   fmt::print(stderr, "twinstore: {}\n{}\n", counts.error().message, kAdvice);
   return kExitOutcomeUnknown;
 }
@@ -221,32 +264,26 @@ Result<int> run_restore(const BackupArguments& arguments, const ClientArguments&
   const auto client = client_arguments.create_client({});
   if (!client) return tl::unexpected(client.error());
   std::optional<Repository> repository;
-  Result<RestoreSource> source = open_source(arguments, repository, [&] {
-    v1::GetStatusRequest request;
-    request.set_omit_volumes(true);
-    return (*client)
-        ->call_admin<v1::GetStatusResponse>("GetStatus", request, client_arguments.get_call_options())
-        .map([](const v1::GetStatusResponse& status) {
-          return parse_settings(status.settings()).outcome_retention;
-        });
-  });
-  if (source && !arguments.target_keyspace.empty())
-    source = rename_keyspace(*source, arguments.target_keyspace);
+  const CallOptions options = client_arguments.get_call_options();
+  const Result<RestoreSource> source = open_source(**client, options, arguments, repository);
   Result<int> exit_code = source.and_then([&](const RestoreSource& opened) -> Result<int> {
     // Only a continuous backup has a follower.
     if (!repository || repository->get_catalog().has_snapshot() || arguments.is_dry_run ||
         arguments.omits_marker)
       return restore_source(**client, opened, arguments, client_arguments);
     // The marker precedes the comparison, which reads every object that the writes will need.
-    const Result<v1::Restore> marked =
-        retain_moment(**client, client_arguments.get_call_options(), arguments, opened.description);
+    Result<Repository> marked = Repository::open_existing(arguments.location, arguments.key_file);
     if (!marked) return tl::unexpected(marked.error());
+    const Result<OwnedMarker> marker = retain_source(**client, options, *marked, opened);
+    if (!marker) return tl::unexpected(marker.error());
     Result<int> restored = restore_source(**client, opened, arguments, client_arguments);
     // A partial restore needs the same objects to continue.
     if (restored == kExitOutcomeUnknown) return restored;
-    const Result<> removed =
-        restored == 0 ? remove_ended_markers(*repository, *marked)
-                      : repository->remove_marker({marked->source_version(), marked->begin_version()});
+    const auto remove_ended_markers = [&](const v1::ListRestoresResponse& list) {
+      return marker->remove_ended_markers(list.restores());
+    };
+    const Result<> removed = restored == 0 ? fetch_restores(**client, options).and_then(remove_ended_markers)
+                                           : marker->remove_own_marker();
     if (!removed)
       fmt::print(stderr, "twinstore: the restore's marker remains: {}\n", removed.error().message);
     return restored;
@@ -289,14 +326,20 @@ void add_backup_commands(CLI::App& app) {
       "--with-configuration", arguments->restores_configuration,
       "Also add the backup's keyspaces and tokens that the cluster lacks, and apply its settings");
   restore
-      ->add_option("--into", arguments->target_keyspace,
+      ->add_option("--into", arguments->job.target_keyspace,
                    "Write the records of PREFIX to this keyspace instead")
       ->check(check_nonempty_value)
       ->excludes(with_configuration);
+  restore
+      ->add_option(
+          "--job-name", arguments->job.job_name,
+          "Start a new restore instead of continuing an interrupted one. Repeat the name to continue it")
+      ->check(check_nonempty_value);
   add_history_options(*restore, *arguments);
   add_marker_option(*restore, *arguments);
   restore->footer(
-      "Exit codes: 0 done, 1 nothing restored, 2 refused because of existing records, 3 interrupted.");
+      "Exit codes: 0 done, 1 nothing restored, 2 refused because of existing records or an earlier run, 3 "
+      "interrupted.");
   const std::map<std::string, ExistingRecords> modes = {{"refuse", ExistingRecords::kRefuse},
                                                         {"keep", ExistingRecords::kKeep},
                                                         {"replace", ExistingRecords::kReplace}};

@@ -1,6 +1,7 @@
 #include "cluster/restore_history.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/keys.h"
 #include "common/text.h"
@@ -30,6 +31,25 @@ Result<> check_sender(const RestoreList& restores, const v1::Restore& sender, st
   if (!has_later_restore(restores, sender, keys)) return {};
   return make_error(ErrorCode::kFailedPrecondition, "a later restore of {} has replaced this one",
                     key < kFirstRecordKey ? "some of its keys" : quote_text(key));
+}
+
+// The least valid UTF-8 text that is not below `bound`, which is such text or the end of a prefix's range.
+std::string round_up_to_text(std::string bound) {
+  // Each character whose successor differs in more than an incremented last byte and its carry.
+  constexpr auto kSuccessors = std::to_array<std::pair<std::string_view, std::string_view>>(
+      {{"\x7f", "\u0080"}, {"\u07ff", "\u0800"}, {"\ud7ff", "\ue000"}, {"\uffff", "\U00010000"}});
+  constexpr std::string_view kLastCharacter = "\U0010ffff";
+  if (!bound.ends_with('\xff')) return bound;
+  bound.pop_back();
+  while (bound.ends_with(kLastCharacter)) bound.resize(bound.size() - kLastCharacter.size());
+  if (bound.empty()) return "\xff";
+  for (const auto& [character, successor] : kSuccessors) {
+    if (bound.ends_with(character)) return bound.substr(0, bound.size() - character.size()).append(successor);
+  }
+  auto byte = bound.rbegin();
+  for (; *byte == '\xbf'; ++byte) *byte = '\x80';
+  ++*byte;
+  return bound;
 }
 
 }  // namespace
@@ -69,19 +89,49 @@ std::vector<RestoreEntry> decode_restores(const RestoreList& restores, const Clu
   return entries;
 }
 
-std::vector<const v1::Restore*> list_blocking_restores(const RestoreList& restores) {
-  std::vector<const v1::Restore*> blocking;
-  for (auto restore = restores.begin(); restore != restores.end(); ++restore) {
-    if (!is_running(*restore)) continue;
-    std::vector<KeyRange> later_ranges;
-    for (auto later = restore + 1; later != restores.end(); ++later)
-      later_ranges.push_back(KeyRange::from_bounds(*later));
-    std::ranges::sort(later_ranges, {}, &KeyRange::start);
-    KeyRange uncovered = KeyRange::from_bounds(*restore);
-    for (const KeyRange& range : later_ranges) {
-      if (range.contains(uncovered.start)) uncovered.start = range.end;
+KeyRange make_text_range(KeyRange range) {
+  return {std::move(range.start), round_up_to_text(std::move(range.end))};
+}
+
+bool subtract_range(std::vector<KeyRange>& ranges, const KeyRange& removed) {
+  const auto overlaps = [&](const KeyRange& range) {
+    return range.start < removed.end && removed.start < range.end;
+  };
+  if (removed.is_empty() || std::ranges::none_of(ranges, overlaps)) return false;
+  for (const KeyRange& range : std::exchange(ranges, {})) {
+    for (KeyRange part : {range.intersect({"", removed.start}), range.intersect({removed.end, range.end})}) {
+      if (!part.is_empty()) ranges.push_back(std::move(part));
     }
-    if (!uncovered.is_empty()) blocking.push_back(&*restore);
+  }
+  return true;
+}
+
+RestoreRemainder find_remainder(std::span<const RestoreEntry> entries) {
+  const v1::Restore& restore = entries.front().restore;
+  if (restore.end_version() != 0) return {.end_version = restore.end_version()};
+  std::vector<KeyRange> ranges{make_text_range(entries.front().range)};
+  Timestamp end_version = 1;
+  for (const RestoreEntry& later : entries.subspan(1)) {
+    const bool is_same_job = !restore.job_id().empty() && later.restore.job_id() == restore.job_id();
+    if ((later.restore.end_version() == 0 && !is_same_job) ||
+        !subtract_range(ranges, make_text_range(later.range)))
+      continue;
+    end_version = std::max({end_version, later.restore.begin_version(), later.restore.end_version()});
+    if (ranges.empty()) return {.end_version = end_version};
+  }
+  return {.ranges = std::move(ranges)};
+}
+
+std::vector<const v1::Restore*> list_blocking_restores(const RestoreList& restores) {
+  std::vector<KeyRange> ranges;
+  for (const v1::Restore& restore : restores)
+    ranges.push_back(make_text_range(KeyRange::from_bounds(restore)));
+  std::vector<const v1::Restore*> blocking;
+  for (int index = 0; index < restores.size(); ++index) {
+    if (!is_running(restores[index]) || ranges[index].is_empty()) continue;
+    std::vector<KeyRange> uncovered{ranges[index]};
+    for (const KeyRange& later : std::span(ranges).subspan(index + 1)) subtract_range(uncovered, later);
+    if (!uncovered.empty()) blocking.push_back(&restores[index]);
   }
   return blocking;
 }

@@ -2,6 +2,7 @@
 
 // The restores in the cluster map, and the writes that they forbid.
 
+#include <span>
 #include <vector>
 
 #include "cluster/cluster_map.h"
@@ -24,15 +25,26 @@ struct RestoreEntry {
   ClusterIdentity cluster;
   ClusterIdentity source;
   KeyRange range;
-
-  // Whether this restore is finished and covers the keys of `earlier`, which then counts as ended too.
-  [[nodiscard]] bool ends_restore(const RestoreEntry& earlier) const {
-    return restore.end_version() != 0 && range.intersect(earlier.range) == earlier.range;
-  }
 };
 
 // The restores that ran in `cluster`, which lists `restores`.
 std::vector<RestoreEntry> decode_restores(const RestoreList& restores, const ClusterIdentity& cluster);
+
+// The range with the same keys whose bounds are valid UTF-8, unless its end is that of all keys.
+KeyRange make_text_range(KeyRange range);
+// Returns whether `ranges` had a key of `removed`. All are results of make_text_range().
+bool subtract_range(std::vector<KeyRange>& ranges, const KeyRange& removed);
+
+struct RestoreRemainder {
+  // Results of make_text_range(). If there is none, the restore has ended.
+  std::vector<KeyRange> ranges;
+  // The version at which it ended, or else UINT64_MAX.
+  Timestamp end_version = UINT64_MAX;
+};
+
+// The keys of the first of `entries` that it has not finished, and that no later entry has finished or
+// continued for the same job.
+RestoreRemainder find_remainder(std::span<const RestoreEntry> entries);
 
 // The unfinished restores that are the latest of some key.
 std::vector<const v1::Restore*> list_blocking_restores(const RestoreList& restores);

@@ -45,6 +45,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
     restore.clear_end_version();
     restore.clear_cluster_id();
     restore.clear_is_summary();
+    restore.clear_is_job_closed();
     if (auto valid = validate_name("restore.id", restore.id()); !valid) return tl::unexpected(valid.error());
     if (!ids.insert(restore.id()).second)
       return make_error(ErrorCode::kInvalidArgument, "furtherRestores repeats the id {}", restore.id());
@@ -52,9 +53,11 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
       return make_error(ErrorCode::kInvalidArgument,
                         "restore.updatesOutcomes is required; upgrade the `twinstore` command");
   }
-  if (request.further_restores_size() > map.get_settings().keyspaces_size()) {
-    return make_error(ErrorCode::kInvalidArgument, "furtherRestores has {} elements, for {} keyspaces",
-                      request.further_restores_size(), map.get_settings().keyspaces_size());
+  // Each listed restore can divide the remaining keys of a job once.
+  if (const int limit = map.get_settings().keyspaces_size() + map.get_settings().restores_size();
+      request.further_restores_size() > limit) {
+    return make_error(ErrorCode::kInvalidArgument, "furtherRestores has {} elements; the limit is {}",
+                      request.further_restores_size(), limit);
   }
   const v1::Restore& restore = restores.front();
   wire::ClusterSettings settings = map.get_settings();
@@ -66,12 +69,10 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   }
   if (restore.records_version() != 0) return make_dropped_restore_error();
   note_old_outcomes(restore, settings);
+  if (Result<> recorded = record_restores(settings, restores); !recorded)
+    return tl::unexpected(recorded.error());
   std::vector<std::string> key_texts;
-  for (const v1::Restore& added : restores) {
-    if (Result<> recorded = record_restore(settings, added); !recorded)
-      return tl::unexpected(recorded.error());
-    key_texts.push_back(describe_keys(added));
-  }
+  std::ranges::transform(restores, std::back_inserter(key_texts), describe_keys);
   AdminChange change{.event_code = "RESTORE_STARTED",
                      .description = fmt::format("Restore {} to version {} of {}, {}",
                                                 fmt::join(key_texts, " and "), restore.source_version(),
@@ -91,6 +92,12 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   if (restore == nullptr) {
     return make_error(ErrorCode::kNotFound, "there is no restore with id {}; a later run has replaced it",
                       quote_text(request.id()));
+  }
+  if (request.closes_job()) {
+    restore->set_is_job_closed(restore->end_version() != 0);
+    change.event_code.clear();
+    change.description = "Close restore job " + restore->job_id();
+    return change;
   }
   note_old_outcomes(*restore, *change.update.mutable_settings());
   restore->set_end_version(std::max({request.end_version(), restore->begin_version(), uint64_t{1}}));

@@ -5,8 +5,9 @@
 
 namespace twinstore {
 
-// Adds `restore` to those in `settings`. Beyond a size limit, the oldest are replaced by a summary, so that
-// no restore is ever taken not to have happened.
-Result<> record_restore(wire::ClusterSettings& settings, const v1::Restore& restore);
+// Adds `restores`, the ranges of one run, to those in `settings`, unless their job has finished some of those
+// keys. Beyond a size limit, the oldest are replaced by a summary, so that no restore is ever taken not to
+// have happened.
+Result<> record_restores(wire::ClusterSettings& settings, std::span<const v1::Restore> restores);
 
 }  // namespace twinstore

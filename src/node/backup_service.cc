@@ -1,5 +1,6 @@
 #include "node/backup_service.h"
 
+#include "cluster/timestamp_samples.h"
 #include "twinstore/wire/backup_task.pb.h"
 
 namespace twinstore {
@@ -16,6 +17,7 @@ wire::ClusterSettings extract_configuration(const wire::ClusterSettings& setting
   *configuration.mutable_values() = settings.values();
   *configuration.mutable_keyspaces() = settings.keyspaces();
   *configuration.mutable_tokens() = settings.tokens();
+  configuration.set_expiry_timestamp(get_expiry_timestamp(settings));
   return configuration;
 }
 

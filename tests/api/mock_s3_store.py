@@ -31,7 +31,7 @@ class MockS3Store(http.server.ThreadingHTTPServer):
         if self.next_listing is not None:
             body, self.next_listing = self.next_listing, None
             return body.encode()
-        query = dict(parse_qsl(urlsplit(url).query))
+        query = dict(parse_qsl(urlsplit(url).query, keep_blank_values=True))
         start_after = query.get("continuation-token", query["start-after"])
         keys = [escape(key) for key in sorted(self.objects) if key.startswith(query["prefix"]) and key > start_after]
         page = [] if self.defect == "empty listing" else keys[:PAGE_KEY_COUNT]

@@ -116,6 +116,18 @@ class RetentionTest(BackupTestCase):
         self.assertIn("no transaction", self.run_backup("undo mistyped absent-", exit_code=1))
         self.assertFalse(marker_path.exists())
 
+    def test_marker_of_a_restore_retains_the_base_before_its_moment(self) -> None:
+        follower = self.start_follower("base north/base/ --name base --partitions 1")
+        version = self.client.commit([Add("north/base/old", 1)]).version
+        self.wait_for_backup("base", version)
+        base_version = self.list_periods("base")[0][0]
+        self.wait_for_backup("base", self.client.commit([Add("north/base/old", 1)]).version)
+        self.stop_follower(follower)
+        # A base that is unfinished now may get any later version.
+        with self.pause_restore("base --existing replace --key-file key", min(self.directory.glob("base/base-*/*"))):
+            (marker_path,) = self.directory.glob("base/restore-*")
+        self.assertEqual(int(marker_path.name.split("-")[1]), base_version)
+
     def test_undo_delays_expiry_until_it_ends(self) -> None:
         self.write_two_bases("undo")
         self.assertIn("no transaction", self.run_backup("undo undo absent-", exit_code=1))

@@ -350,7 +350,7 @@ class InterruptedRestoreTest(NodeTaskTestCase):
 class RestorePlanTest(NodeTaskTestCase):
     """Each case backs up the whole cluster, and leaves no restore unfinished."""
 
-    def test_rerun_skips_only_the_keyspaces_that_have_its_result(self) -> None:
+    def test_rerun_is_refused_if_a_finished_keyspace_lacks_its_result(self) -> None:
         # The nodes may not use it, so no task of a killed run reads a chunk.
         location = self.directory / "reruns"
         self.import_rows("state/")
@@ -368,23 +368,31 @@ class RestorePlanTest(NodeTaskTestCase):
                 restore.kill()
                 restore.wait()
 
-        replace_first = f"--at {first} --existing replace"
-        for earlier_runs in ([replace_first, f"--at {second} --existing replace"], [f"--at {first} --existing keep"]):
-            with self.subTest(earlier_runs):
+        for name, earlier_runs in (
+            ("moments", [f"--at {first} --existing replace", f"--at {second} --existing replace"]),
+            ("modes", [f"--at {first} --existing keep"]),
+        ):
+            with self.subTest(name):
                 self.client.commit([Put("north/moment", "third")])
                 for arguments in earlier_runs:
-                    interrupt_last_keyspace(arguments)
-                self.run_backup(f"restore {location} {replace_first}")
+                    interrupt_last_keyspace(f"{arguments} --job-name {name}")
+                # Keyspace north lacks this run's result, and has taken writes since the job finished it.
+                self.client.commit([Put("north/moment", "fourth")])
+                restore = f"restore {location} --at {first} --existing replace --job-name {name}"
+                self.assertIn("a new --job-name", self.run_backup(restore, 2))
+                self.assertEqual(self.scan_values("north/moment"), {"north/moment": "fourth"})
+                self.run_backup(f"{restore}-2")
                 self.assertEqual(self.scan_values("north/moment"), {"north/moment": "first"})
 
     def test_keyspace_that_the_saved_configuration_lacks_is_not_omitted(self) -> None:
         location = self.root / "outdated"
         follower = self.start_follower(f"{location} --name outdated")
         self.wait_for_backup(str(location))
+        earlier_catalog = (location / "catalog").read_bytes()
         self.run_command("keyspace add late --volumes 2")
         self.wait_for_backup(str(location), self.client.commit([Put("late/record", 1)]).version)
         self.stop_follower(follower)
-        (location / "spare-catalog").rename(location / "catalog")
+        (location / "catalog").write_bytes(earlier_catalog)
         other = self.start_other_cluster()
         restore = f"restore {location} --with-configuration --config {other}"
         self.assertRegex(self.run_backup(restore, 1), "keyspace add late --volumes N`\nNothing was restored")

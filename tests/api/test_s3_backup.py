@@ -126,6 +126,15 @@ class S3FaultTest(BackupTestCase):
         self.store = self.enterContext(run_mock_store())
         self.enterContext(mock.patch.dict(os.environ, make_environment(f"http://127.0.0.1:{self.store.server_port}")))
 
+    def test_backup_without_its_catalog_is_not_overwritten(self) -> None:
+        self.run_backup("create s3://backups/monday")
+        for name in ("catalog", "spare-catalog"):
+            del self.store.objects[f"monday/{name}"]
+            objects = dict(self.store.objects)
+            for command in ("create", "follow"):
+                self.assertIn("choose another location", self.run_backup(f"{command} s3://backups/monday", 1))
+            self.assertEqual(self.store.objects, objects)
+
     def test_follower_continues_if_it_cannot_read_back_an_object(self) -> None:
         self.store.unanswered_key = "changes-000000/0000000001"
         command = f"twinstore backup follow s3://backups north/ --key-file key --config {self.config_path}".split()

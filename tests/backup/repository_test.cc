@@ -4,9 +4,13 @@
 
 #include "backup/base_writer.h"
 #include "backup/moment_source.h"
+#include "backup/repository_verifier.h"
 #include "backup/repository_writer.h"
+#include "backup/restore_marker.h"
 #include "backup/retention.h"
 #include "backup/timeline.h"
+#include "common/files.h"
+#include "common/keys.h"
 #include "tests/backup/faulty_store.h"
 #include "tests/support/temporary_directory.h"
 
@@ -46,8 +50,9 @@ class RepositoryTest : public testing::Test {
     base.set_is_history_checked(true);
     base.add_partitions()->set_chunk_count(1);
     base.mutable_partitions(0)->set_keyspace("north");
-    return repository.write_catalog(catalog).and_then(
-        [&] { return repository.create_chunk(base, 0, 0, chunk); });
+    return repository.write_catalog(catalog)
+        .and_then([&] { return repository.update_spare_catalog(); })
+        .and_then([&] { return repository.create_chunk(base, 0, 0, chunk); });
   }
 
   static void add_segments(const Repository& repository, uint64_t first, uint64_t end) {
@@ -135,6 +140,149 @@ TEST_F(RepositoryTest, WritesNothingWhileTheLocationIsMissingOrEmpty) {
   }
   fs::rename(unmounted_path_, location_);
   EXPECT_TRUE(add_base(repository, 1));
+}
+
+TEST_F(RepositoryTest, NewBackupNeedsAnEmptyLocationInEveryKindOfStore) {
+  for (const std::string name :
+       {"spare-catalog", "base-0000000001/0000-00000000", "changes-000000/0000000000", "other"}) {
+    StoreState state{.objects = {{name, "earlier"}}};
+    fs::remove_all(location_);
+    const std::unique_ptr<ObjectStore> directory = open_directory_store(location_);
+    ASSERT_TRUE(directory->create_location() && directory->create_object(name, "earlier"));
+    for (auto repositories = std::array{open_in_memory(state), open_repository()};
+         Repository& repository : repositories)
+      EXPECT_FALSE(repository.check_store() || repository.write_catalog({}))
+          << repository.get_location() << name;
+    EXPECT_EQ(state.objects.size(), 1);
+    EXPECT_FALSE(fs::exists(location_ / "catalog"));
+  }
+  StoreState state{.objects = {{"spare-catalog", "earlier"}}, .has_empty_listings = true};
+  EXPECT_FALSE(open_in_memory(state).write_catalog({}));
+}
+
+TEST_F(RepositoryTest, NewBackupMakesAnExistingDirectoryPrivate) {
+  fs::create_directories(location_ / "lost+found");
+  fs::permissions(location_, fs::perms::all);
+  create_repository();
+  EXPECT_EQ(fs::status(location_).permissions(), fs::perms::owner_all);
+}
+
+TEST_F(RepositoryTest, VerificationFindsEachDamagedOrMissingObject) {
+  for (const bool is_snapshot : {false, true}) {
+    fs::remove_all(location_);
+    Repository repository = open_repository();
+    wire::RepositoryCatalog catalog;
+    catalog.mutable_configuration()->add_site_names("north");
+    is_snapshot ? catalog.mutable_snapshot()->set_is_complete(true) : catalog.set_segment_end(5);
+    ASSERT_TRUE(repository.write_catalog(catalog) && add_base(repository, 1, make_chunk({"north/a"})));
+    if (!is_snapshot) {
+      add_segments(repository, 1, 5);
+      ASSERT_TRUE(add_base(repository, 3));
+    }
+    const auto is_verified = [&] {
+      return Repository::open_existing(location_, key_file_)
+          .and_then([](Repository opened) { return verify_repository(opened); })
+          .has_value();
+    };
+    std::set<std::string> kinds;
+    for (const fs::path& path : std::vector<fs::path>(fs::recursive_directory_iterator(location_), {})) {
+      if (fs::is_directory(path)) continue;
+      const std::string name = path.lexically_relative(location_);
+      kinds.insert(name.substr(0, name.find('-')));
+      const std::string object = read_file(path).value();
+      std::string damaged = object;
+      damaged[damaged.size() / 2] ^= 1;
+      ASSERT_TRUE(is_verified() && write_file_atomically(path, damaged));
+      EXPECT_FALSE(is_verified()) << name;
+      fs::remove(path);
+      EXPECT_FALSE(is_verified()) << name;
+      ASSERT_TRUE(write_file_atomically(path, object));
+    }
+    // A snapshot has no segments.
+    EXPECT_EQ(kinds.size(), kObjectKinds.size() - (is_snapshot ? 1 : 0));
+  }
+}
+
+TEST_F(RepositoryTest, SpareCatalogHasTheLatestConfiguration) {
+  Repository repository = create_repository();
+  RepositoryWriter writer(repository, make_options(24h), ignore_notice);
+  wire::ChangeSegment segment = writer.resume().value();
+  wire::ClusterSettings configuration;
+  configuration.add_tokens()->set_name("revoked");
+  for (const wire::ClusterSettings& saved : {configuration, wire::ClusterSettings()}) {
+    writer.set_configuration(saved);
+    ASSERT_TRUE(writer.append_segment(segment));
+  }
+  fs::rename(location_ / "spare-catalog", location_ / "catalog");
+  EXPECT_TRUE(open_repository().get_catalog().configuration().tokens().empty());
+}
+
+TEST_F(RepositoryTest, UnwritableSpareCatalogIsReportedAndStopsOnlyDeletions) {
+  Repository repository = create_repository();
+  add_segments(repository, 0, 6);
+  ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 3));
+  fs::remove(location_ / "spare-catalog");
+  fs::create_directory(location_ / "spare-catalog");
+  Repository followed = open_repository();
+  run_maintenance(followed, 1us);
+  EXPECT_TRUE(fs::exists(location_ / "base-0000000001"));
+  std::string notices;
+  RepositoryWriter writer(followed, make_options(1us), [&](const std::string& notice) { notices += notice; });
+  wire::ChangeSegment segment = writer.resume().value();
+  EXPECT_TRUE(writer.append_segment(segment));
+  EXPECT_THAT(notices, testing::HasSubstr("spare-catalog"));
+  fs::remove(location_ / "spare-catalog");
+  run_maintenance(followed, 1us);
+  EXPECT_FALSE(fs::exists(location_ / "base-0000000001"));
+}
+
+TEST_F(RepositoryTest, FinishedCommandRemovesTheMarkersThatPrecededItWhateverTheirTimes) {
+  const Repository repository = create_repository();
+  const auto create_marker = [&](Timestamp retained_version, Timestamp now) {
+    return OwnedMarker::create(repository, retained_version, now, {}).value();
+  };
+  create_marker(1, 3 * kNow);
+  const OwnedMarker finished = create_marker(2, 2 * kNow);
+  create_marker(3, kNow);
+  ASSERT_TRUE(finished.remove_ended_markers());
+  EXPECT_THAT(repository.list_markers().value(),
+              testing::ElementsAre(testing::Field(&RestoreMarker::source_version, 3)));
+}
+
+TEST_F(RepositoryTest, MomentHasTheOutcomesThatHadNotExpiredWhateverTheirVersions) {
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1));
+  wire::ChangeSegment segment;
+  segment.set_expiry_timestamp(3);
+  // The clocks were a year ahead.
+  segment.set_complete_version(365 * 24h / 1us);
+  for (const Timestamp version : {2, 3}) {
+    v1::Change& change = *segment.add_changes();
+    change.set_commit_version(version);
+    change.mutable_record()->set_key(get_outcome_prefix("north") + std::to_string(version));
+    change.mutable_record()->set_version(version);
+    change.mutable_record()->mutable_value()->set_data("outcome");
+  }
+  ASSERT_TRUE(repository.create_segment(1, segment));
+  std::vector<Timestamp> versions;
+  const RestoreSource source =
+      open_moment_source(repository, std::nullopt, {}, directory_.get_path()).value();
+  ASSERT_TRUE(source.read_outcomes("north", [&](const v1::Record& outcome) {
+    versions.push_back(outcome.version());
+    return Result<>();
+  }));
+  EXPECT_THAT(versions, testing::ElementsAre(3));
+}
+
+TEST_F(RepositoryTest, BaseIsDueAfterItsIntervalAlthoughVersionsAdvanceSlowly) {
+  wire::RepositoryCatalog catalog;
+  catalog.set_saved_version(2);
+  RepositoryBase& base = *catalog.add_bases();
+  base.set_version(1);
+  base.set_is_history_checked(true);
+  base.set_finish_micros(kNow);
+  EXPECT_EQ(plan_maintenance(catalog, {24h, 24h}, kNow + 23h / 1us).base_action, BaseAction::kNone);
+  EXPECT_EQ(plan_maintenance(catalog, {24h, 24h}, kNow + 24h / 1us).base_action, BaseAction::kStartNew);
 }
 
 TEST_F(RepositoryTest, ChangesNothingInAnotherBackup) {

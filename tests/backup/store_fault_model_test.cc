@@ -163,7 +163,7 @@ class BackupModel {
     } else if (!moments_.empty() && !state_.is_full) {
       marker_ = {*std::next(moments_.begin(), static_cast<ptrdiff_t>(draw_number(moments_.size()))),
                  get_time()};
-      EXPECT_TRUE(create_required_marker(repository, *marker_, {}));
+      EXPECT_TRUE(repository.create_marker(*marker_, {}));
     }
   }
 

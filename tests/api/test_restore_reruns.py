@@ -1,0 +1,58 @@
+"""A further run of a restore command keeps the writes that followed the earlier runs."""
+
+import subprocess
+import unittest
+
+from backup_test_case import BackupTestCase
+from test_parallel_restore import block_read
+from twinstore import Put
+
+
+class RestoreRerunTest(BackupTestCase):
+    def test_only_a_command_that_has_reported_its_success_is_repeated(self) -> None:
+        key = "south/reported/license"
+        self.client.commit([Put(key, "saved")])
+        self.run_backup("create reported")
+        restore = "restore reported --existing replace"
+
+        def run_after_write(line: str, exit_code: int) -> object:
+            self.client.commit([Put(key, "renewed")])
+            self.run_backup(line, exit_code)
+            return self.scan_values(key)[key]
+
+        self.assertEqual([run_after_write(restore, 0) for _ in range(2)], ["saved", "saved"])
+        # This run finishes every keyspace, and then fails.
+        output = self.run_program("sh", "-c", f"twinstore backup {restore} --key-file key >/dev/full", exit_code=3)
+        self.assertIn("Run it again", output)
+        self.run_backup(restore)
+        self.assertEqual(run_after_write(restore, 2), "renewed")
+        self.assertEqual(run_after_write(f"{restore} --job-name second", 0), "saved")
+
+    def test_rerun_without_a_moment_keeps_finished_keyspaces_and_ranges(self) -> None:
+        self.client.commit([Put("south/moment", "saved"), Put("state/a", bytes(100_000)), Put("state/m", "saved")])
+        follower = self.start_follower("moment --partitions 1")
+        self.wait_for_backup("moment")
+        self.stop_follower(follower)
+        restore = "restore moment --existing replace"
+        command = f"twinstore backup {restore} --key-file key --config {self.config_path}".split()
+        # The partitions are the records and the outcomes of north, south and state.
+        chunk_path = next(self.directory.glob("moment/base-*/0004-00000000"))
+        with block_read(chunk_path) as wait_for_reader, subprocess.Popen(command, cwd=self.directory) as process:
+            wait_for_reader()
+            process.kill()
+        self.run_backup(f"{restore} --start state/m --end state/n")
+        renewed = self.client.commit([Put("south/moment", "renewed"), Put("state/m", "renewed")])
+        self.start_follower("moment --partitions 1")
+        self.wait_for_backup("moment", renewed.version)
+        self.client.commit([Put("south/moment", "latest"), Put("state/m", "latest")])
+
+        self.run_backup(restore)
+        self.client.commit([Put("state/a", "latest"), Put("state/z", "latest")])
+        self.assertIn("--job-name", self.run_backup(restore, 2))
+        values = self.scan_values("south/moment") | self.scan_values("state/")
+        self.assertEqual(values, dict.fromkeys(("south/moment", "state/a", "state/m", "state/z"), "latest"))
+        self.assertEqual(list(self.directory.glob("moment/restore-*")), [])
+
+
+if __name__ == "__main__":
+    unittest.main()
