@@ -24,10 +24,13 @@ std::vector<std::string> name_machines(const std::vector<NodeLocation>& nodes) {
     const NodeLocation*& namer = namers[hosts.emplace_back(node.site, get_remote_host(node.peer_address))];
     if (namer == nullptr || (namer->stated_machine.empty() && !node.stated_machine.empty())) namer = &node;
   }
+  std::map<SiteId, size_t> host_counts;
+  for (const auto& [host, namer] : namers) ++host_counts[host.first];
   std::vector<std::string> names;
   std::map<SiteId, std::set<std::string>> site_names;
   for (size_t index = 0; index < nodes.size(); ++index) {
-    const bool follows_host = nodes[index].stated_machine.empty() && !hosts[index].second.empty();
+    const bool follows_host = nodes[index].stated_machine.empty() && !hosts[index].second.empty() &&
+                              host_counts.at(nodes[index].site) > 1;
     names.emplace_back(get_own_name(follows_host ? *namers.at(hosts[index]) : nodes[index]));
     site_names[nodes[index].site].insert(names.back());
   }

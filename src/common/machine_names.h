@@ -22,8 +22,8 @@ std::string get_remote_host(std::string_view address);
 
 // Returns the machine's name for each of `nodes`, which are in the order of their ids.
 // A node without a stated machine shares that of the other nodes at its site and host, which is named after
-// the first of them. A site that would have one machine is a test or lies behind one translated address, and
-// could hold no independent copies, so its hosts are ignored.
+// the first of them. A site with one host is a test or lies behind one translated address, so its hosts are
+// ignored, whichever machines its nodes state. So are those of a site that would have only one machine.
 std::vector<std::string> name_machines(const std::vector<NodeLocation>& nodes);
 
 }  // namespace twinstore

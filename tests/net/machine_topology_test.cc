@@ -89,6 +89,16 @@ TEST(MachineNames, NodesOfOneHostShareAMachineUnlessItIsTheOnlyOneOfTheirSite) {
       ElementsAre("a", "b", "c"));
 }
 
+// WA8
+TEST(MachineSplit, MachinesBehindOneHostStayApart) {
+  EXPECT_THAT(name_machines({{"a", 0, "h1:1", ""},
+                             {"b", 0, "h1:2", ""},
+                             {"c", 0, "h1:3", ""},
+                             {"a2", 0, "h1:4", "a"},
+                             {"b2", 0, "h1:5", "b"}}),
+              ElementsAre("a", "b", "c", "a", "b"));
+}
+
 TEST(MachineSplit, DisksAreDividedEvenlyAmongAnyNumberOfNodes) {
   for (const size_t first_count : {1U, 2U, 5U}) {
     const Topology topology =
