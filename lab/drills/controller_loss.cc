@@ -151,17 +151,17 @@ void add_witness(Drill& drill, const std::string& name, const std::string& prede
   LabCluster& cluster = drill.get_cluster();
   const uint16_t port = get_value_or_throw(cluster.get_layout().reserve_further_ports(3));
   const auto format_address = [&](int offset) { return fmt::format("127.0.0.1:{}", port + offset); };
-  get_value_or_throw(add_controller_directory(cluster.get_layout().directory,
-                                              {.name = name,
-                                               .site = std::string(kWitnessSiteName),
-                                               .peer_address = format_address(0),
-                                               .etcd_peer_address = format_address(1),
-                                               .etcd_client_address = format_address(2),
-                                               .predecessor = predecessor},
-                                              [&](const v1::AddControllerRequest& request) {
-                                                return cluster.get_client().call_admin<v1::ChangeResponse>(
-                                                    "AddController", request);
-                                              }));
+  get_value_or_throw(add_controller_directory(
+      cluster.get_layout().directory,
+      {.name = name,
+       .site = std::string(kWitnessSiteName),
+       .peer_address = format_address(0),
+       .etcd_peer_address = format_address(1),
+       .etcd_client_address = format_address(2),
+       .predecessor = predecessor},
+      /*is_dry_run=*/false, [&](const v1::AddControllerRequest& request) {
+        return cluster.get_client().call_admin<v1::ChangeResponse>("AddController", request);
+      }));
   get_value_or_throw(cluster.load_added_controllers());
   drill.inject("start", "controller:" + name);
 }

@@ -18,7 +18,10 @@ void add_directory_options(CLI::App& command, AdditionArguments& arguments);
 // Adds the disks' directories and --disk-group, and for a new node its site and addresses.
 void add_hardware_options(CLI::App& command, Addition& addition, bool is_new_node);
 
-// Applies `additions` in turn, and prints each reply and then `next_step`. Returns the exit code.
+// The status without the volumes.
+Result<v1::GetStatusResponse> fetch_hardware_status(const ClientArguments& client_arguments);
+
+// Checks and applies `additions`, and prints each reply and then `next_step`. Returns the exit code.
 Result<int> run_additions(const AdditionArguments& arguments, const ClientArguments& client_arguments,
                           const std::vector<Addition>& additions, std::string_view next_step);
 

@@ -46,8 +46,14 @@ struct MachineArguments : AdditionArguments {
 
 Result<int> add_machine(const MachineArguments& arguments, const ClientArguments& client) {
   const std::string& machine = arguments.addition.machine;
+  const Result<v1::GetStatusResponse> status = fetch_hardware_status(client);
+  if (!status) return tl::unexpected(status.error());
   return read_cluster_topology(arguments.cluster_directory)
-      .and_then([&](const Topology& topology) {
+      .and_then([&](Topology topology) {
+        // `controller recover` may have lost an earlier addition of this machine.
+        std::erase_if(topology.nodes, [&](const NodeSpec& node) {
+          return std::ranges::count(status->nodes(), node.name, &v1::NodeStatus::name) == 0;
+        });
         return plan_new_machine(topology, arguments.addition, arguments.split.node_count,
                                 arguments.core_count);
       })
@@ -61,14 +67,10 @@ Result<int> add_machine(const MachineArguments& arguments, const ClientArguments
 Result<int> split_machine(const MachineArguments& arguments, const ClientArguments& client_arguments) {
   const Result<Topology> topology = read_cluster_topology(arguments.cluster_directory);
   if (!topology) return tl::unexpected(topology.error());
-  const auto additions = client_arguments.create_client()
-                             .and_then([&](const std::unique_ptr<BlockingClient>& client) {
-                               return client->call_admin<v1::GetStatusResponse>(
-                                   "GetStatus", make_status_request(), client_arguments.get_call_options());
-                             })
-                             .and_then([&](const v1::GetStatusResponse& status) {
-                               return plan_machine_split(*topology, status, arguments.split);
-                             });
+  const auto additions =
+      fetch_hardware_status(client_arguments).and_then([&](const v1::GetStatusResponse& status) {
+        return plan_machine_split(*topology, status, arguments.split);
+      });
   if (!additions) return tl::unexpected(additions.error());
   return run_additions(
       arguments, client_arguments, *additions,

@@ -19,11 +19,11 @@ Result<int> run_addition(const AdditionArguments& arguments, const ClientArgumen
   if (!client) return tl::unexpected(client.error());
   const ControllerAddition& addition = arguments.addition;
   const auto response =
-      add_controller_directory(arguments.cluster_directory, addition, [&](v1::AddControllerRequest request) {
-        request.set_is_dry_run(arguments.is_dry_run);
-        return (*client)->call_admin<v1::ChangeResponse>("AddController", request,
-                                                         client_arguments.get_call_options());
-      });
+      add_controller_directory(arguments.cluster_directory, addition, arguments.is_dry_run,
+                               [&](const v1::AddControllerRequest& request) {
+                                 return (*client)->call_admin<v1::ChangeResponse>(
+                                     "AddController", request, client_arguments.get_call_options());
+                               });
   if (!response) return report_write_error(response.error());
   client_arguments.is_json ? print_json(*response) : print_change(*response);
   if (!arguments.is_dry_run && !client_arguments.is_json) {

@@ -161,39 +161,6 @@ Result<CaDirectory> load_ca_directory(const fs::path& cluster_directory) {
                      inputs[kCrlFileName],  inputs[kIssuedFileName], std::move(*lock)};
 }
 
-// JSON's string escapes are valid in TOML.
-std::string format_field(std::string_view key, const auto& value) {
-  return fmt::format("{} = {}\n", key, boost::json::serialize(boost::json::value_from(value)));
-}
-
-std::string format_controller_addition(const ControllerAddition& addition, PeerId id) {
-  return "\n[[controller_additions]]\n" + format_field("id", id) + format_field("name", addition.name) +
-         format_field("site", addition.site) + format_field("peer_address", addition.peer_address) +
-         format_field("etcd_peer_address", addition.etcd_peer_address) +
-         format_field("etcd_client_address", addition.etcd_client_address) +
-         (addition.data_directory.empty() ? "" : format_field("data_directory", addition.data_directory));
-}
-
-std::string format_addition(const Addition& addition, NodeId node, DiskId first_disk) {
-  std::string text = "\n[[additions]]\n";
-  const auto append_field = [&](std::string_view key, const auto& value) {
-    text += format_field(key, value);
-  };
-  append_field("name", addition.node_name);
-  if (!addition.site.empty()) {
-    append_field("node_id", node);
-    append_field("site", addition.site);
-    append_field("peer_address", addition.peer_address);
-    append_field("client_address", addition.client_address);
-  }
-  if (!addition.disk_group.empty()) append_field("disk_group", addition.disk_group);
-  if (!addition.machine.empty()) append_field("machine", addition.machine);
-  addition.source_node.empty() ? append_field("first_disk_id", first_disk)
-                               : append_field("source_node", addition.source_node);
-  append_field("disks", addition.disks);
-  return text;
-}
-
 // The configuration of a controller, for the fields that all processes share. A removed controller's
 // directory may have been deleted.
 Result<ProcessConfig> load_shared_config(const fs::path& cluster_directory, const Topology& topology) {
@@ -220,15 +187,13 @@ Result<> write_added_process(const fs::path& cluster_directory, CaDirectory& ca,
   return replace_files(cluster_directory, ca, files);
 }
 
-// Writes the topology last, so that an interrupted addition can be repeated.
-Result<v1::ChangeResponse> finish_addition(const fs::path& cluster_directory, const CaDirectory& ca,
-                                           Result<> written, const v1::ChangeResponse& response) {
-  if (written)
-    written =
-        write_file_atomically(cluster_directory / kCaDirectoryName / kTopologyFileName, ca.topology_text);
-  if (written) return response;
-  return make_error(ErrorCode::kUnknown, "{}; the cluster map has the addition, so repeat this command",
-                    written.error().message);
+fs::path get_topology_path(const fs::path& cluster_directory, std::string_view name = kCaDirectoryName) {
+  return cluster_directory / name / kTopologyFileName;
+}
+
+tl::unexpected<Error> make_unfinished_error(const Error& error) {
+  return make_error(ErrorCode::kUnknown, "{}; the cluster map has changed, so repeat this command",
+                    error.message);
 }
 
 v1::AddDisksRequest make_addition_request(const Topology& topology, const Addition& addition,
@@ -249,6 +214,148 @@ v1::AddDisksRequest make_addition_request(const Topology& topology, const Additi
   }
   return request;
 }
+
+// The two digits that end the name.
+size_t get_disk_number(const std::string& name) { return std::stoul(name.substr(name.size() - 2)); }
+
+// Adds hardware to the cluster map and to a locked cluster directory.
+class HardwareExtender {
+ public:
+  HardwareExtender(fs::path directory, CaDirectory ca, ProcessConfig config, v1::GetStatusResponse status,
+                   const AdditionRegistrar& registrar)
+      : directory_(std::move(directory)),
+        ca_(std::move(ca)),
+        config_(std::move(config)),
+        status_(std::move(status)),
+        registrar_(registrar) {}
+
+  // Checks `addition` after those that were planned before, and chooses its disks' names. Changes nothing.
+  Result<v1::ChangeResponse> plan_addition(Addition& addition) {
+    std::optional<Error> first_error;
+    for (;;) {
+      const std::string table = format_provisional_table(addition, requests_.size());
+      const Result<ExtendedTopology> planned =
+          extend_topology(planned_text_, table, get_topology_path(directory_).string(), planned_status_);
+      if (!planned) return tl::unexpected(first_error.value_or(planned.error()));
+      v1::AddDisksRequest request = make_addition_request(planned->topology, addition, config_.cluster_id);
+      request.set_is_dry_run(true);
+      Result<v1::ChangeResponse> response = registrar_.add_disks(request);
+      const std::string& first_name = request.disks(0).name();
+      if (response) {
+        request.set_is_dry_run(false);
+        requests_.push_back(std::move(request));
+        planned_text_ = planned->base_text + table;
+        // No later addition of this command may drop this one.
+        planned_status_.add_nodes()->set_name(addition.node_name);
+        return response;
+      }
+      // The map refuses the name of a removed disk, which the file lacks if its addition was interrupted.
+      if (!addition.site.empty() || response.error().code != ErrorCode::kAlreadyExists ||
+          has_disk(first_name))
+        return response;
+      first_error = first_error.value_or(response.error());
+      addition.first_disk_number = get_disk_number(first_name) + 1;
+    }
+  }
+
+  // `addition` was the `index`th to be planned.
+  Result<v1::ChangeResponse> apply_addition(Addition addition, size_t index) {
+    const v1::AddDisksRequest& request = requests_.at(index);
+    // Once the map has the names of a lost addition again, nothing shows that its table is outdated.
+    if (const Result<> dropped = drop_conflicts(addition); !dropped) return tl::unexpected(dropped.error());
+    const Result<v1::ChangeResponse> response = registrar_.add_disks(request);
+    if (!response) return index == 0 ? response : make_unfinished_error(response.error());
+    const auto format_table = [&] {
+      return format_addition(addition, response->node_id(), response->first_disk_id());
+    };
+    // The names of the disks must stay as planned if their ids replace those of a lost addition.
+    if (addition.site.empty() && !parse_topology(ca_.topology_text + format_table(), ""))
+      addition.first_disk_number = get_disk_number(request.disks(0).name());
+    const Result<> written = record_addition(addition, format_table());
+    // No later addition of this command may drop this one.
+    status_.add_nodes()->set_name(addition.node_name);
+    return written ? response : make_unfinished_error(written.error());
+  }
+
+ private:
+  [[nodiscard]] bool has_disk(const std::string& name) const {
+    return std::ranges::count(status_.disks(), name, &v1::DiskStatus::name) > 0;
+  }
+
+  [[nodiscard]] Result<ExtendedTopology> extend_text(const std::string& text, const std::string& table,
+                                                     std::string_view name = kCaDirectoryName) const {
+    return extend_topology(text, table, get_topology_path(directory_, name).string(), status_);
+  }
+
+  // With ids that are higher than any in the topology, and distinct for each `index`.
+  static std::string format_provisional_table(const Addition& addition, size_t index) {
+    return format_addition(addition, kFirstControllerId - 1 - index,
+                           (kMaxNodeCount - 1 - index) * kMaxDisksPerNode);
+  }
+
+  Result<> drop_conflicts(const Addition& addition) {
+    return extend_text(ca_.topology_text, format_provisional_table(addition, 0))
+        .and_then([&](const ExtendedTopology& extended) -> Result<> {
+          if (extended.base_text == ca_.topology_text) return {};
+          report_dropped_nodes(extended);
+          ca_.topology_text = extended.base_text;
+          return write_file_atomically(get_topology_path(directory_), ca_.topology_text);
+        });
+  }
+
+  static void report_dropped_nodes(const ExtendedTopology& extended) {
+    for (const std::string& name : extended.dropped_nodes) {
+      fmt::print(stderr,
+                 "The cluster map has no node {}, and may give its id to another. Never start it with its "
+                 "former directory.\n",
+                 name);
+    }
+  }
+
+  // A node's own topology may have other [storage] settings.
+  [[nodiscard]] Result<> append_table(const std::string& name, const std::string& table) const {
+    return read_file(get_topology_path(directory_, name)).and_then([&](const std::string& text) -> Result<> {
+      if (text.ends_with(table)) return {};
+      return extend_text(text, table, name).and_then([&](const ExtendedTopology& extended) {
+        return write_file_atomically(get_topology_path(directory_, name), extended.base_text + table);
+      });
+    });
+  }
+
+  // Writes the topology of ca/ last, so that an interrupted addition can be repeated.
+  Result<> record_addition(const Addition& addition, const std::string& table) {
+    Result<ExtendedTopology> extended = extend_text(ca_.topology_text, table);
+    if (!extended) return tl::unexpected(extended.error());
+    report_dropped_nodes(*extended);
+    ca_.topology = std::move(extended->topology);
+    ca_.topology_text = extended->base_text + table;
+    const bool is_new_node = !addition.site.empty();
+    Result<> written;
+    if (is_new_node) written = write_added_process(directory_, ca_, config_, addition.node_name);
+    if (!is_new_node || !addition.source_node.empty()) {
+      if (written) written = append_table(is_new_node ? addition.source_node : addition.node_name, table);
+    } else if (!addition.machine.empty()) {
+      std::error_code error;
+      for (const NodeSpec& node : ca_.topology.nodes) {
+        if (written && node.origin == addition.machine && node.name != addition.node_name &&
+            fs::exists(directory_ / node.name, error))
+          written = append_table(node.name, table);
+      }
+    }
+    return written.and_then(
+        [&] { return write_file_atomically(get_topology_path(directory_), ca_.topology_text); });
+  }
+
+  const fs::path directory_;
+  CaDirectory ca_;
+  const ProcessConfig config_;
+  v1::GetStatusResponse status_;
+  const AdditionRegistrar& registrar_;
+  // The topology and the status with the planned additions, and the request of each.
+  std::string planned_text_ = ca_.topology_text;
+  v1::GetStatusResponse planned_status_ = status_;
+  std::vector<v1::AddDisksRequest> requests_;
+};
 
 }  // namespace
 
@@ -336,56 +443,35 @@ Result<Topology> read_cluster_topology(const fs::path& cluster_directory) {
   return load_ca_directory(cluster_directory).map([](const CaDirectory& ca) { return ca.topology; });
 }
 
-Result<v1::ChangeResponse> extend_cluster_directory(const fs::path& cluster_directory,
-                                                    const Addition& addition,
-                                                    const AdditionRegistrar& register_addition) {
+Result<std::vector<v1::ChangeResponse>> extend_cluster_directory(const fs::path& cluster_directory,
+                                                                 std::vector<Addition> additions,
+                                                                 bool is_dry_run,
+                                                                 const AdditionRegistrar& registrar) {
   Result<CaDirectory> ca = load_ca_directory(cluster_directory);
   if (!ca) return tl::unexpected(ca.error());
-  const Result<ProcessConfig> config = load_shared_config(cluster_directory, ca->topology);
+  Result<ProcessConfig> config = load_shared_config(cluster_directory, ca->topology);
   if (!config) return tl::unexpected(config.error());
-
-  const fs::path topology_path = cluster_directory / kCaDirectoryName / kTopologyFileName;
-  const auto parse_extended = [&](NodeId node, DiskId first_disk) {
-    return parse_topology(ca->topology_text + format_addition(addition, node, first_disk),
-                          topology_path.string());
-  };
-  // Provisional ids, higher than any that the topology holds.
-  const Result<Topology> proposed = parse_extended(kFirstControllerId - 1, kMaxNodeCount * kMaxDisksPerNode);
-  if (!proposed) return tl::unexpected(proposed.error());
-  Result<v1::ChangeResponse> response =
-      register_addition(make_addition_request(*proposed, addition, config->cluster_id));
-  if (!response || response->map_revision() == 0) return response;
-  const Result<Topology> topology = parse_extended(response->node_id(), response->first_disk_id());
-  if (!topology) return tl::unexpected(topology.error());
-
-  const std::string addition_text = format_addition(addition, response->node_id(), response->first_disk_id());
-  ca->topology = *topology;
-  ca->topology_text += addition_text;
-  const bool is_new_node = !addition.site.empty();
-  Result<> written;
-  if (is_new_node) written = write_added_process(cluster_directory, *ca, *config, addition.node_name);
-  // A node's own topology may have other [storage] settings.
-  const auto append_addition = [&](const std::string& name) {
-    const fs::path path = cluster_directory / name / kTopologyFileName;
-    return read_file(path).and_then([&](const std::string& text) {
-      return write_file_atomically(path, text.ends_with(addition_text) ? text : text + addition_text);
-    });
-  };
-  if (!is_new_node || !addition.source_node.empty()) {
-    if (written) written = append_addition(is_new_node ? addition.source_node : addition.node_name);
-  } else if (!addition.machine.empty()) {
-    std::error_code error;
-    for (const NodeSpec& node : topology->nodes) {
-      if (written && node.origin == addition.machine && node.name != addition.node_name &&
-          fs::exists(cluster_directory / node.name, error))
-        written = append_addition(node.name);
-    }
+  // Under the directory's lock, so that it has every addition that the files have.
+  Result<v1::GetStatusResponse> status = registrar.get_status();
+  if (!status) return tl::unexpected(status.error());
+  HardwareExtender extender(cluster_directory, std::move(*ca), std::move(*config), std::move(*status),
+                            registrar);
+  std::vector<v1::ChangeResponse> responses;
+  for (Addition& addition : additions) {
+    Result<v1::ChangeResponse> response = extender.plan_addition(addition);
+    if (!response) return tl::unexpected(response.error());
+    responses.push_back(std::move(*response));
   }
-  return finish_addition(cluster_directory, *ca, written, *response);
+  for (size_t index = 0; index < additions.size() && !is_dry_run; ++index) {
+    Result<v1::ChangeResponse> response = extender.apply_addition(additions[index], index);
+    if (!response) return tl::unexpected(response.error());
+    responses[index] = std::move(*response);
+  }
+  return responses;
 }
 
 Result<v1::ChangeResponse> add_controller_directory(const fs::path& cluster_directory,
-                                                    ControllerAddition addition,
+                                                    ControllerAddition addition, bool is_dry_run,
                                                     const ControllerRegistrar& register_controller) {
   Result<CaDirectory> ca = load_ca_directory(cluster_directory);
   if (!ca) return tl::unexpected(ca.error());
@@ -400,11 +486,13 @@ Result<v1::ChangeResponse> add_controller_directory(const fs::path& cluster_dire
                                                       : ca->topology.site_names[predecessor->site];
   }
   const PeerId id = std::ranges::max_element(ca->topology.controllers, {}, &ControllerSpec::id)->id + 1;
-  ca->topology_text += format_controller_addition(addition, id);
-  Result<Topology> topology =
-      parse_topology(ca->topology_text, (cluster_directory / kCaDirectoryName / kTopologyFileName).string());
-  if (!topology) return tl::unexpected(topology.error());
-  ca->topology = *std::move(topology);
+  const fs::path topology_path = get_topology_path(cluster_directory);
+  const auto parse_extended = [&](PeerId controller) {
+    return parse_topology(ca->topology_text + format_controller_addition(addition, controller),
+                          topology_path.string());
+  };
+  if (const Result<Topology> proposed = parse_extended(id); !proposed)
+    return tl::unexpected(proposed.error());
 
   v1::AddControllerRequest request;
   request.set_cluster_id(config->cluster_id);
@@ -414,10 +502,23 @@ Result<v1::ChangeResponse> add_controller_directory(const fs::path& cluster_dire
   request.set_peer_address(addition.peer_address);
   request.set_etcd_peer_address(addition.etcd_peer_address);
   request.set_predecessor(addition.predecessor);
-  Result<v1::ChangeResponse> response = register_controller(std::move(request));
-  if (!response || response->map_revision() == 0) return response;
-  return finish_addition(cluster_directory, *ca,
-                         write_added_process(cluster_directory, *ca, *config, addition.name), *response);
+  request.set_is_dry_run(true);
+  Result<v1::ChangeResponse> response = register_controller(request);
+  if (!response || is_dry_run) return response;
+  // The dry run skips the ids of removed controllers. That of release 0.3.0 returns no id.
+  request.set_id(std::max(id, response->node_id()));
+  Result<Topology> topology = parse_extended(request.id());
+  if (!topology) return tl::unexpected(topology.error());
+  request.set_is_dry_run(false);
+  response = register_controller(request);
+  if (!response) return response;
+  ca->topology = *std::move(topology);
+  ca->topology_text += format_controller_addition(addition, request.id());
+  // The topology comes last, so that an interrupted addition can be repeated.
+  const Result<> written = write_added_process(cluster_directory, *ca, *config, addition.name).and_then([&] {
+    return write_file_atomically(topology_path, ca->topology_text);
+  });
+  return written ? response : make_unfinished_error(written.error());
 }
 
 }  // namespace twinstore

@@ -6,7 +6,7 @@
 
 #include "common/result.h"
 #include "common/topology.h"
-#include "twinstore/v1/admin.pb.h"
+#include "net/topology_extension.h"
 
 namespace twinstore {
 
@@ -28,52 +28,28 @@ Result<std::vector<std::string>> renew_certificates(const std::filesystem::path&
 Result<std::vector<std::string>> revoke_certificates(const std::filesystem::path& cluster_directory,
                                                      const std::string& name, bool is_dry_run);
 
-// Disks for a node of the topology, or for a new node if `site` is set.
-struct Addition {
-  std::string node_name;
-  std::string site;
-  std::string peer_address;
-  std::string client_address;
-  // Empty: the group of the node's last disk.
-  std::string disk_group;
-  // Directories, or the names of disks of `source_node`.
-  std::vector<std::string> disks;
-  // These are optional, and only for a new node. See v1::AddDisksRequest.
-  std::string machine{};
-  std::string source_node{};
-};
-
 // The topology of ca/, which has every addition.
 Result<Topology> read_cluster_topology(const std::filesystem::path& cluster_directory);
 
-// Registers an addition in the cluster map and returns the reply; its `map_revision` is 0 in a dry run.
-using AdditionRegistrar = std::function<Result<v1::ChangeResponse>(v1::AddDisksRequest)>;
-
-// Validates `addition` against the topology, has `register_addition` assign its ids, and then records it in
-// the topologies of ca/, of the node, whose directory is created if it is new, and of the nodes that then
-// divide their memory with it. If it is interrupted, the same call completes it.
-Result<v1::ChangeResponse> extend_cluster_directory(const std::filesystem::path& cluster_directory,
-                                                    const Addition& addition,
-                                                    const AdditionRegistrar& register_addition);
-
-struct ControllerAddition {
-  std::string name;
-  // Empty: the site of `predecessor`.
-  std::string site;
-  std::string peer_address;
-  std::string etcd_peer_address;
-  std::string etcd_client_address;
-  // Empty: the topology's default.
-  std::string data_directory;
-  // The controller that the new one replaces, if any.
-  std::string predecessor;
+// The calls by which a change of the cluster directory reaches the cluster map.
+struct AdditionRegistrar {
+  std::function<Result<v1::GetStatusResponse>()> get_status;
+  std::function<Result<v1::ChangeResponse>(const v1::AddDisksRequest&)> add_disks;
 };
 
-using ControllerRegistrar = std::function<Result<v1::ChangeResponse>(v1::AddControllerRequest)>;
+// Checks all `additions` together, and only then has the map assign the ids of each. It records each in the
+// topologies of ca/, of the node, whose directory is created if it is new, and of the nodes that then divide
+// their memory with it. Returns the replies. An error after the first change of the map is kUnknown, and the
+// same command then completes it.
+Result<std::vector<v1::ChangeResponse>> extend_cluster_directory(
+    const std::filesystem::path& cluster_directory, std::vector<Addition> additions, bool is_dry_run,
+    const AdditionRegistrar& registrar);
+
+using ControllerRegistrar = std::function<Result<v1::ChangeResponse>(const v1::AddControllerRequest&)>;
 
 // As extend_cluster_directory(), for a new controller.
 Result<v1::ChangeResponse> add_controller_directory(const std::filesystem::path& cluster_directory,
-                                                    ControllerAddition addition,
+                                                    ControllerAddition addition, bool is_dry_run,
                                                     const ControllerRegistrar& register_controller);
 
 }  // namespace twinstore
