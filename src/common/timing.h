@@ -20,6 +20,11 @@ struct Timing {
   [[nodiscard]] Duration get_stall_timeout() const { return 2 * heartbeat_interval; }
   // A site has failed when all its nodes are silent for this long. It outlasts one TCP retransmission.
   [[nodiscard]] Duration get_site_timeout() const { return suspicion_timeout * 3 / 4; }
+  // Extends `timeout`, which waits for something that heartbeats or reports carry, to the three intervals
+  // within which a heartbeat is sent and echoed.
+  [[nodiscard]] Duration cover_heartbeats(Duration timeout) const {
+    return std::max(timeout, 3 * heartbeat_interval);
+  }
   // The longest heartbeat round trip at which a peer stays reachable. An echo waits for up to one interval at
   // the peer, and must last for another. The third is for jitter.
   [[nodiscard]] Duration get_max_round_trip() const {

@@ -53,6 +53,10 @@ class Transport {
   // when a connection closes.
   [[nodiscard]] virtual uint64_t get_received_data_bytes(PeerId /*peer*/) const { return 0; }
 
+  // Identifies the process of `peer` that has a connection on kControl; absent if none has. A process that
+  // exits closes its connections at once.
+  [[nodiscard]] virtual std::optional<uint64_t> find_connected_process(PeerId /*peer*/) const { return 0; }
+
   // The peers as which two processes are running. Only the one that connected first is heard.
   [[nodiscard]] virtual std::set<PeerId> list_duplicate_peers() const { return {}; }
 };

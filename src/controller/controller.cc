@@ -19,6 +19,8 @@ namespace {
 
 // Activations, promotions and failbacks share one revision per interval. Failures do not wait for it.
 constexpr Duration kPlanInterval = 200ms;
+// The ticks also load the map and expire calls, whose timeouts do not follow the heartbeat interval.
+constexpr Duration kMaxTickInterval = 100ms;
 constexpr Duration kCheckpointInterval = 5s;
 // Volumes are created without the missing disks once no disk has changed for this long.
 constexpr Duration kCreationDelay = 10s;
@@ -99,6 +101,10 @@ ControllerStates Controller::get_controller_states(Time now) const {
                           .live = peers_.get_live_controllers(now),
                           .voting = peers_.get_voting_controllers(now)};
   if (states.voters.empty()) states.voters = list_intended_voters(get_settings());
+  // A report outlasts its process, whose successor does not vote yet.
+  std::erase_if(states.voting, [&](PeerId id) {
+    return transport_.find_connected_process(id) != reporting_processes_.at(id);
+  });
   if (can_vote()) states.voting.insert(options_.id);
   // A report outlasts its sender's vote by up to two seconds.
   std::erase_if(states.voting, [&](PeerId id) { return !states.voters.contains(id); });
@@ -120,7 +126,7 @@ void Controller::tick() {
   if (runtime_.now() >= next_report_time_ && !is_removed(options_.id)) send_controller_report();
   transfer_leadership_if_due();
   last_tick_time_ = runtime_.now();
-  Duration interval = timing_.heartbeat_interval / (store_.is_leader() ? 3 : 1);
+  Duration interval = std::min(timing_.heartbeat_interval / (store_.is_leader() ? 3 : 1), kMaxTickInterval);
   if (failover_ && failover_->failure_time > last_tick_time_)
     interval = std::min(interval, failover_->failure_time - last_tick_time_);
   runtime_.schedule(interval, lifetime_.bind([this] { tick(); }));
@@ -169,6 +175,7 @@ void Controller::handle_controller_report(PeerId sender, const wire::ControllerR
   // No process sends it the map any more, so it would not learn of its removal.
   if (is_removed(sender)) return follower_.send_updates(sender, report.map_revision());
   peers_.add_report(sender, report, runtime_.now());
+  reporting_processes_[sender] = transport_.find_connected_process(sender);
   follower_.observe_revision(sender, report.map_revision());
 }
 

@@ -137,6 +137,8 @@ class Controller : public PeerHandler {
   ReportTable reports_;
   FailureDetector detector_;
   ControllerPeers peers_;
+  // The process from which each of `peers_` has its latest report.
+  std::map<PeerId, std::optional<uint64_t>> reporting_processes_;
   ControllerPlanner controller_planner_;
   SplitPlanner split_planner_;
   IncidentRecorder incidents_;

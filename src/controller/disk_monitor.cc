@@ -135,7 +135,8 @@ bool DiskMonitor::is_stalled_alone(const DiskSample& sample, const std::vector<D
 
 // An idle disk's average is old. It would make the busy disks look slow when all slow down together.
 bool DiskMonitor::has_recent_sync(const DiskSample& sample) const {
-  return disks_.at(sample.report->id()).progress_time > sample.receive_time - kMaxPeerSyncAge;
+  return disks_.at(sample.report->id()).progress_time >
+         sample.receive_time - timing_.cover_heartbeats(kMaxPeerSyncAge);
 }
 
 Duration DiskMonitor::get_excused_latency(const DiskSample& sample,
@@ -177,7 +178,8 @@ void DiskMonitor::assess_writes(DiskHistory& disk, const DiskSample& sample, Dur
     disk.slow_start_counter = disk.write_counter;
   }
   const Duration period =
-      std::max(kMinSlowDiskPeriod, kSlowDiskPeriod / std::max<int64_t>(1, latency / limit));
+      std::max(timing_.cover_heartbeats(kMaxPeerSyncAge) + kMinSlowDiskPeriod - kMaxPeerSyncAge,
+               kSlowDiskPeriod / std::max<int64_t>(1, latency / limit));
   disk.has_slow_writes = disk.slow_timer.add_sample(latency >= limit, now, period) &&
                          disk.write_counter - disk.slow_start_counter >= kMinSlowSyncCount;
   if (disk.has_slow_writes) start_backoff(disk, now);

@@ -48,6 +48,10 @@ SiteWeights weigh_nodes(const ReachabilityGraph& graph, const auto& is_selected)
   return weights;
 }
 
+Duration get_persistent_cut_age(const Timing& timing) {
+  return timing.cover_heartbeats(kPartialCutAge) + kPersistentCutAge - kPartialCutAge;
+}
+
 class CutCollector {
  public:
   CutCollector(ReachabilityGraph& graph, const ReportTable& reports, const Timing& timing,
@@ -85,7 +89,8 @@ class CutCollector {
       const bool is_site_unreachable = 2 * reached_weights[site] < reporting_weights_[site];
       const bool is_confirmed = age >= get_confirmation_age(reporter, target, is_site_unreachable);
       const CutAge recent_age = is_confirmed ? CutAge::kConfirmed : CutAge::kNew;
-      graph_.cuts.push_back({reporter, target, age >= kPersistentCutAge ? CutAge::kPersistent : recent_age});
+      graph_.cuts.push_back(
+          {reporter, target, age >= get_persistent_cut_age(timing_) ? CutAge::kPersistent : recent_age});
     }
   }
 
@@ -134,7 +139,7 @@ class CutCollector {
     const bool is_partial =
         graph_.nodes.at(target).is_reporting &&
         !(is_site_unreachable && reports_.get_records().at(target).unreachable_since.contains(reporter));
-    if (is_partial) return kPartialCutAge;
+    if (is_partial) return timing_.cover_heartbeats(kPartialCutAge);
     const auto record = reports_.get_records().find(target);
     const bool may_be_paused =
         record != reports_.get_records().end() && reporting_weights_[graph_.nodes.at(target).site] > 0;
@@ -201,7 +206,8 @@ ReachabilityGraph build_reachability_graph(const ClusterMap& map, const ReportTa
   for (const auto& [id, node] : graph.nodes) {
     if (!node.is_reporting) continue;
     collector.add_cuts(id);
-    graph.is_changing |= now - reports.get_records().at(id).unreachable_change_time < kPersistentCutAge;
+    graph.is_changing |=
+        now - reports.get_records().at(id).unreachable_change_time < get_persistent_cut_age(timing);
   }
   graph.has_winner = map.get_settings().has_winner_site();
   if (graph.cuts.empty()) return graph;

@@ -159,6 +159,14 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
     return bytes;
   }
 
+  [[nodiscard]] std::optional<uint64_t> find_connected_process(PeerId peer) const override {
+    const auto entry = peers_.find(peer);
+    if (entry == peers_.end()) return std::nullopt;
+    const Channel& channel = entry->second.channels[static_cast<size_t>(Lane::kControl)];
+    const bool is_connected = channel.accepted || (channel.sender && channel.sender->is_ready());
+    return is_connected ? std::optional(entry->second.process_id) : std::nullopt;
+  }
+
   [[nodiscard]] std::set<PeerId> list_duplicate_peers() const override {
     std::set<PeerId> duplicates;
     for (const auto& [id, peer] : peers_) {

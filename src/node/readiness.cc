@@ -20,7 +20,8 @@ std::optional<std::string> Readiness::find_obstacle() {
 
   const auto is_reached = [&](const wire::Member& member) {
     const NodeId node = map_.get_disk(member.disk()).node();
-    return leases_.has_contacted(node) && leases_.get_unreachable_duration(node) <= kMaxUnreachableDuration;
+    return leases_.has_contacted(node) && leases_.get_unreachable_duration(node) <=
+                                              leases_.get_timing().cover_heartbeats(kMaxUnreachableDuration);
   };
   const std::set<VolumeId>& stopped_volumes = stopped_volumes_.list_volumes(map_);
   const size_t reached_count = std::ranges::count_if(map_.get_volumes(), [&](const auto& entry) {

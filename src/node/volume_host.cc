@@ -126,7 +126,8 @@ bool VolumeHost::has_disk_evidence(DiskId disk, Time min_evidence_time) const {
 
 bool VolumeHost::has_confirmed_copy(VolumeId volume, Time min_evidence_time) const {
   const wire::VolumeInfo& row = context_.map.get_volume(volume);
-  const Time min_send_time = context_.runtime.now() - kMaxConfirmationAge;
+  const Time min_send_time =
+      context_.runtime.now() - context_.leases.get_timing().cover_heartbeats(kMaxConfirmationAge);
   return std::ranges::any_of(row.config().members(), [&](const wire::Member& member) {
     const wire::DiskInfo& disk = context_.map.get_disk(member.disk());
     if (!is_working_copy(context_.map, row, member)) return false;

@@ -46,7 +46,7 @@ void LeaseTable::send_heartbeats(const wire::Heartbeat& base) {
     auto [entry, is_new] = peers_.try_emplace(id);
     Peer& peer = entry->second;
     if (is_new) {
-      peer.reachable_until = now + kConnectGracePeriod;
+      peer.reachable_until = now + timing_.cover_heartbeats(kConnectGracePeriod);
     } else if (own_delay > 0ns && peer.reachable_until > last_send_time_) {
       peer.reachable_until += own_delay;
     }
@@ -110,7 +110,8 @@ void LeaseTable::handle_echo(Peer& peer, const wire::Heartbeat& heartbeat, Time 
     peer.late_since = now;
   }
   // A peer that answers, but lets this node neither read nor write, must be evicted like a silent one.
-  if (!peer.is_data_lane_stalled && now - peer.late_since.value_or(now) < kMaxLatePeriod)
+  if (!peer.is_data_lane_stalled &&
+      now - peer.late_since.value_or(now) < timing_.cover_heartbeats(kMaxLatePeriod))
     peer.reachable_until = std::max(peer.reachable_until, request_time + timing_.suspicion_timeout);
   if (heartbeat.map_revision() <= map_.get_revision() && request_time >= peer.confirmed_time) {
     peer.confirmed_time = request_time;
@@ -134,7 +135,8 @@ void LeaseTable::excuse_link_delay() {
   const Time now = runtime_.now();
   for (auto& [id, peer] : peers_) {
     if (!map_.are_in_different_sites(node_, id) || last_send_time_ > peer.reachable_until ||
-        peer.is_data_lane_stalled || peer.timely_echo_time < now - kMaxLinkDelayDuration) {
+        peer.is_data_lane_stalled ||
+        peer.timely_echo_time < now - timing_.cover_heartbeats(kMaxLinkDelayDuration)) {
       continue;
     }
     TWINSTORE_PROBE("lease.excuse_link_delay");

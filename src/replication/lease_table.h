@@ -82,6 +82,7 @@ class LeaseTable {
   [[nodiscard]] Duration get_round_trip_time(NodeId node) const;
   // The median over the reachable nodes of `site` of each one's median recent round trip, if there is any.
   [[nodiscard]] std::optional<Duration> find_median_round_trip(SiteId site) const;
+  [[nodiscard]] const Timing& get_timing() const { return timing_; }
   [[nodiscard]] uint64_t get_process_id() const { return process_id_; }
 
  private:

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/runtime.h"
+#include "common/timing.h"
 
 namespace twinstore {
 
@@ -19,8 +19,8 @@ class ElapsedClock {
     has_peer_clock_ = true;
   }
   // False while a new process waits for its first heartbeat.
-  [[nodiscard]] bool is_synchronized() const {
-    return has_peer_clock_ || runtime_.now() >= start_time_ + kFirstHeartbeatTimeout;
+  [[nodiscard]] bool is_synchronized(const Timing& timing) const {
+    return has_peer_clock_ || runtime_.now() >= start_time_ + timing.cover_heartbeats(kFirstHeartbeatTimeout);
   }
 
  private:

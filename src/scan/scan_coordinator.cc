@@ -97,7 +97,8 @@ bool ScanCoordinator::try_scan_copy(const RequestContext& request, const v1::Sca
 }
 
 bool ScanCoordinator::has_unconfirmed_map() const {
-  return context_.leases.get_map_confirmation_time() < context_.runtime.now() - kIsolationTimeout;
+  return context_.leases.get_map_confirmation_time() <
+         context_.runtime.now() - context_.leases.get_timing().cover_heartbeats(kIsolationTimeout);
 }
 
 Result<> ScanCoordinator::check_volumes_exist(const ScanPlan& plan) const {
@@ -240,8 +241,8 @@ bool ScanCoordinator::confirm_stable_clock(Scan& scan, uint64_t clock_jump_age_m
   if (scan.reopen_time) return false;
   const bool is_opening = !scan.cursor || scan.cursor->get_owner_instance() == 0;
   if (clock_jump_age_ms == 0 || !is_opening) return true;
-  const Time settled_time =
-      context_.runtime.now() - static_cast<int64_t>(clock_jump_age_ms) * 1ms + kClockSettlingPeriod;
+  const Time settled_time = context_.runtime.now() - static_cast<int64_t>(clock_jump_age_ms) * 1ms +
+                            context_.leases.get_timing().cover_heartbeats(kClockSettlingPeriod);
   if (settled_time <= scan.snapshot_start_time) return true;
   TWINSTORE_PROBE("scan.wait_for_clocks");
   send_lease(scan, 0s);
@@ -410,7 +411,7 @@ Result<> ScanCoordinator::update_staleness(Scan& scan) const {
 }
 
 void ScanCoordinator::finish_page(ScanMap::iterator entry) {
-  if (!elapsed_clock_.is_synchronized()) return;
+  if (!elapsed_clock_.is_synchronized(context_.leases.get_timing())) return;
   Scan& scan = entry->second;
   const Time now = context_.runtime.now();
   const bool is_first_page = !scan.plan.position;
@@ -466,7 +467,7 @@ void ScanCoordinator::finish_partitioning(ScanMap::iterator entry) {
     scan.required_timestamp_floor = version > get_timestamp_floor(context_.map.get_settings()) ? version : 0;
     if (scan.required_timestamp_floor != 0) return;
   }
-  if (!elapsed_clock_.is_synchronized() || !confirm_volumes(entry)) return;
+  if (!elapsed_clock_.is_synchronized(context_.leases.get_timing()) || !confirm_volumes(entry)) return;
   if (const Result<> accepted = update_staleness(entry->second); !accepted)
     return finish_scan(entry, tl::unexpected(accepted.error()));
   const Scan scan = std::move(scans_.extract(entry).mapped());

@@ -71,7 +71,7 @@ Result<> check_volume_available(const NodeContext& context, VolumeId volume, boo
   const wire::ClusterSettings& settings = map.get_settings();
   const bool is_cut_off =
       settings.has_winner_site() && settings.winner_site() != map.get_node(context.node).site();
-  if (!is_cut_off && unreachable < kFailoverWait) return {};
+  if (!is_cut_off && unreachable < context.leases.get_timing().cover_heartbeats(kFailoverWait)) return {};
   return make_error(ErrorCode::kUnavailable, "node {} cannot reach {}, the owner of {}",
                     map.get_node(context.node).name(), map.get_node(owner).name(), name_volume(volume));
 }

@@ -52,6 +52,10 @@ struct CallbackTransport : Transport {
   void send(PeerId peer, Lane, const wire::PeerMessage& message) override { deliver(peer, message); }
   [[nodiscard]] size_t get_queued_bytes(PeerId, Lane) const override { return 0; }
   [[nodiscard]] bool is_data_lane_stalled(PeerId peer) const override { return stalled_peers.contains(peer); }
+  [[nodiscard]] std::optional<uint64_t> find_connected_process(PeerId peer) const override {
+    return find_process(peer);
+  }
+  std::function<std::optional<uint64_t>(PeerId)> find_process = [](PeerId) { return 0; };
   std::set<PeerId> stalled_peers;
   std::function<void(PeerId, wire::PeerMessage)> deliver = [](PeerId, const wire::PeerMessage&) {};
 };

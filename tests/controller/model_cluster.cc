@@ -88,6 +88,9 @@ ModelCluster::Process& ModelCluster::add_process(PeerId id) {
       deliver(id, *processes_.at(peer), message);
     });
   };
+  process.transport.find_process = [this](PeerId peer) {
+    return connected_processes.try_emplace(peer, 0).first->second;
+  };
   return process;
 }
 

@@ -38,6 +38,8 @@ class ModelCluster {
   std::set<DiskId> hung_disks;
   std::set<DiskId> idle_disks;
   std::set<PeerId> learners;
+  // What the transports know of these peers' processes; see Transport::find_connected_process().
+  std::map<PeerId, std::optional<uint64_t>> connected_processes;
   std::set<PeerId> slow_disk_controllers;
   // Changes a node's report before it is sent.
   std::function<void(wire::NodeReport&)> edit_report = [](wire::NodeReport&) {};
