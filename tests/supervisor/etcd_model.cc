@@ -434,7 +434,7 @@ HttpResponse EtcdModel::Machine::serve_leader_request(const std::string& target,
                                                                    {"progress", progress}}}});
   }
   for (Machine* peer : list_peers()) {
-    if (peer->wal.member_id != parse_id(json::parse(body).at("targetID"))) continue;
+    if (!can_transfer_leadership || peer->wal.member_id != parse_id(json::parse(body).at("targetID"))) continue;
     peer->copy_log(*this);
     // A transfer overrides the voters' leases.
     for (Machine* voter : peer->list_peers()) voter->memory_->contact_time = Time::min();

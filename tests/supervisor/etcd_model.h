@@ -70,6 +70,7 @@ class EtcdModel {
     void send_signal(int signal_number);
 
     Wal wal;
+    bool can_transfer_leadership = true;
 
    private:
     friend class EtcdModel;

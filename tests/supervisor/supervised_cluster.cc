@@ -54,7 +54,10 @@ SupervisedCluster::SupervisedCluster(size_t witness_count, uint64_t seed)
     controller.config = {.directory = root_ / kNames[index], .name = kNames[index], .topology = topology};
     controller.machine = &model_.add_machine(make_spec(index));
     controller.transport.deliver = [this, index](PeerId receiver, const wire::PeerMessage& message) {
-      if (silent_controller == index) return;
+      const auto is_revoked = [&](PeerId id) {
+        return std::ranges::count(revoked_controllers, id, get_id) > 0;
+      };
+      if (silent_controller == index || is_revoked(get_id(index)) != is_revoked(receiver)) return;
       runtime_.schedule(message_delay, [=, this] { deliver_message(get_id(index), receiver, message); });
     };
   }

@@ -30,6 +30,7 @@ class SupervisedCluster {
     return controllers_[index].supervisor != nullptr;
   }
   EtcdSupervisor& get_supervisor(ControllerIndex index) { return *controllers_[index].supervisor; }
+  EtcdModel::Machine& get_machine(ControllerIndex index) { return *controllers_[index].machine; }
   wire::SupervisorStatus get_status(ControllerIndex index) { return get_supervisor(index).make_status(); }
   [[nodiscard]] std::string describe_members() const;
 
@@ -48,6 +49,8 @@ class SupervisedCluster {
   void deliver_message(PeerId sender, PeerId receiver, wire::PeerMessage message);
   // Of the messages between supervisors.
   Duration message_delay = 1ms;
+  // These supervisors exchange messages only with each other, and their members keep all connections.
+  std::set<ControllerIndex> revoked_controllers;
   // Drops the messages of this supervisor alone.
   std::optional<ControllerIndex> silent_controller;
 

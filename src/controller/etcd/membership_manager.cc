@@ -59,6 +59,18 @@ void MembershipManager::advance_membership(const StartEvidence& evidence, bool i
   }));
 }
 
+void MembershipManager::remove_unheard_leader(const StartEvidence& evidence) {
+  if (is_busy_ || runtime_.now() < next_step_at_) return;
+  is_busy_ = true;
+  next_step_at_ = runtime_.now() + kRetryDelay;
+  client_.list_members(lifetime_.bind([this, evidence](const Result<std::vector<EtcdMember>>& members) {
+    is_busy_ = false;
+    if (!members || !can_remove_unheard_leader(evidence, members->size())) return;
+    client_.remove_member(evidence.present.at(evidence.self).leader_id(),
+                          make_step_completion("remove the leader, whose controller commits and is not heard"));
+  }));
+}
+
 void MembershipManager::list_members() {
   client_.list_members(lifetime_.bind([this](const Result<std::vector<EtcdMember>>& members) {
     is_busy_ = members.has_value();
@@ -147,7 +159,7 @@ void MembershipManager::take_step(MembershipStep step, std::vector<EtcdMember> m
       joiner_.reset();
       return client_.remove_member(step.member_id, make_step_completion("remove the member of " + name));
     case MembershipAction::kTransferLeadership:
-      return client_.transfer_leadership(evidence_.present.at(step.controller).member_id(),
+      return client_.transfer_leadership(step.member_id,
                                          make_step_completion("hand the leadership to " + name));
     case MembershipAction::kReplaceVoter:
       std::erase_if(members, [&](const EtcdMember& member) { return member.id == step.member_id; });

@@ -29,6 +29,8 @@ class MembershipManager {
   // Takes the next step, unless one is in progress. Call periodically while this member leads. Unless
   // `is_roster_current`, it only restarts members.
   void advance_membership(const StartEvidence& evidence, bool is_roster_current);
+  // For a follower whose controller acts in the place of the leader's, while that keeps committing.
+  void remove_unheard_leader(const StartEvidence& evidence);
 
  private:
   // The member that this process has added last, until it has started or, as a learner, is promoted.

@@ -17,6 +17,7 @@ class StepPlanner {
       : evidence_(evidence), members_(members), record_(evidence.present.at(evidence.self).state()) {}
 
   [[nodiscard]] MembershipStep plan_step(const KnownLearner& learner) const {
+    if (const std::optional<MembershipStep> step = yield_to_unheard_quorum()) return *step;
     // etcd 3.4 allows one learner.
     if (const auto member = std::ranges::find_if(members_, &ConfiguredMember::is_learner);
         member != members_.end()) {
@@ -60,6 +61,16 @@ class StepPlanner {
       return member.controller != controller && member.is_acknowledging && is_voting(member.controller);
     });
     return voting_count >= get_quorum_size(members_.size() - 1);
+  }
+
+  // The other controllers need a leader that hears them to restart their members.
+  [[nodiscard]] std::optional<MembershipStep> yield_to_unheard_quorum() const {
+    std::vector<ConfiguredMember> unheard = members_;
+    std::erase_if(unheard, [&](const ConfiguredMember& member) {
+      return member.is_learner || !member.is_acknowledging || evidence_.present.contains(member.controller);
+    });
+    if (unheard.size() < get_quorum_size(members_.size())) return std::nullopt;
+    return MembershipStep{Action::kTransferLeadership, unheard.back().controller, unheard.back().id};
   }
 
   // Whether a quorum of the voters before the announced change has stored the announcement.
@@ -137,7 +148,7 @@ class StepPlanner {
       return std::tuple(is_voting(voter), evidence_.intended_voters.contains(voter),
                         is_witness(evidence_, voter));
     });
-    return {Action::kTransferLeadership, successor};
+    return {Action::kTransferLeadership, successor, evidence_.present.at(successor).member_id()};
   }
 
   [[nodiscard]] MembershipStep announce_removal(PeerId controller) const {
@@ -175,10 +186,25 @@ class StepPlanner {
 
 }  // namespace
 
+bool is_quorum_heard(const StartEvidence& evidence) {
+  return std::ranges::any_of(list_configurations(evidence.present.at(evidence.self).state()), [&](const VoterSet& voters) {
+    return has_quorum(voters, [&](PeerId voter) { return evidence.present.contains(voter); });
+  });
+}
+
+bool can_remove_unheard_leader(const StartEvidence& evidence, size_t member_count) {
+  const wire::SupervisorState& record = evidence.present.at(evidence.self).state();
+  const VoterSet voters = list_possible_voters(record);
+  return get_changing_voter(record) == 0 && voters.size() == member_count && member_count % 2 == 1 &&
+         has_quorum(voters, [&](PeerId voter) {
+           return evidence.present.contains(voter) && evidence.present.at(voter).has_quorum();
+         });
+}
+
 bool has_membership_work(const StartEvidence& evidence) {
   const wire::SupervisorState& record = evidence.present.at(evidence.self).state();
   const auto is_intended = [&](PeerId id) { return evidence.intended_voters.contains(id); };
-  return get_changing_voter(record) != 0 || !std::ranges::all_of(record.voters(), is_intended) ||
+  return !is_quorum_heard(evidence) || get_changing_voter(record) != 0 || !std::ranges::all_of(record.voters(), is_intended) ||
          std::ranges::any_of(evidence.present, [&](const auto& controller) {
            const auto& [id, status] = controller;
            return (status.is_join_requested() && is_intended(id)) ||

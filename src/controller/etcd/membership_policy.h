@@ -34,18 +34,25 @@ enum class MembershipAction : uint8_t {
   // vote, and as a learner it would leave an even number of voters, which do not survive the loss of a site.
   kAddVoter,
   kReplaceVoter,
-  // The leader is the next to leave.
+  // The leader is the next to leave, or its controller does not hear the others.
   kTransferLeadership,
 };
 
 struct MembershipStep {
   MembershipAction action = MembershipAction::kWait;
   PeerId controller = 0;
-  // The member to promote, remove or replace.
+  // The member to promote, remove, replace or make the leader.
   uint64_t member_id = 0;
   // For kWriteRecord. The caller sets `voter_record_index`.
   wire::SupervisorState record{};
 };
+
+// Whether the controllers in `evidence` are a quorum of the recorded voters, whatever their members do.
+bool is_quorum_heard(const StartEvidence& evidence);
+
+// Whether a follower may remove the leader from `member_count` members. It cannot write a record, so the size
+// of the quorum must stay.
+bool can_remove_unheard_leader(const StartEvidence& evidence, size_t member_count);
 
 // Whether plan_membership_step() may have anything to do. It needs no call to etcd.
 bool has_membership_work(const StartEvidence& evidence);

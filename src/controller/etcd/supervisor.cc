@@ -39,30 +39,11 @@ constexpr Duration kHangTimeout = 15s;
 constexpr Duration kMinBackoff = 100ms;
 constexpr Duration kMaxBackoff = 5s;
 constexpr Duration kEnvironmentCheckInterval = 2s;
-constexpr Duration kSubstituteDelay = 500ms;
 // See ChildProcess::poll_exit_code().
 constexpr int kFirstSignalExitCode = 128;
 // etcd preallocates two log segments, and a failed allocation returns its space. With room for less than
 // both, its exit may be due to ENOSPC.
 constexpr uintmax_t kLogSegmentBytes = 64'000'000;
-
-bool is_leader_controller_present(const StartEvidence& evidence) {
-  const uint64_t leader_id = evidence.present.at(evidence.self).leader_id();
-  return leader_id == 0 || std::ranges::any_of(evidence.present, [&](const auto& controller) {
-           return controller.second.member_id() == leader_id;
-         });
-}
-
-// The controller in the quorum that acts for a silent leader: the witness with the highest id, else any
-// other.
-PeerId select_substitute(const StartEvidence& evidence) {
-  return std::ranges::max_element(evidence.present, {},
-                                  [&](const auto& controller) {
-                                    const auto& [id, status] = controller;
-                                    return std::tuple(status.has_quorum(), is_witness(evidence, id), id);
-                                  })
-      ->first;
-}
 
 }  // namespace
 
@@ -117,7 +98,7 @@ bool EtcdSupervisor::is_member_leader() const {
 }
 
 bool EtcdSupervisor::is_leader() const {
-  return !is_superseded_ && (is_member_leader() || (is_substitute_leader_ && is_serving()));
+  return is_serving() && selector_.is_selected(is_member_leader());
 }
 
 void EtcdSupervisor::transfer_leadership(PeerId controller) {
@@ -151,7 +132,9 @@ void EtcdSupervisor::load(Revision known, Completion<std::vector<wire::MapUpdate
 }
 
 void EtcdSupervisor::commit(wire::MapUpdate update, Completion<> done) {
-  if (!refuse_unless_serving(done)) store_.commit(update, std::move(done));
+  if (refuse_unless_serving(done)) return;
+  selector_.record_commit(runtime_.now(), update.revision());
+  store_.commit(update, std::move(done));
 }
 
 void EtcdSupervisor::compact(wire::MapUpdate complete, Completion<> done) {
@@ -204,10 +187,7 @@ void EtcdSupervisor::run_tick() {
   if (const std::optional<int> exit_code = member_ ? member_->process->poll_exit_code() : std::nullopt)
     handle_member_exit(*exit_code);
   const StartEvidence evidence = collector_.collect_evidence(now, make_status());
-  const bool has_quorum = evidence.present.at(id_).has_quorum();
-  if (!has_quorum || is_leader_controller_present(evidence)) leader_controller_seen_at_ = now;
-  is_substitute_leader_ =
-      now - leader_controller_seen_at_ > kSubstituteDelay && select_substitute(evidence) == id_;
+  selector_.observe_evidence(now, evidence, is_member_leader());
   is_superseded_ = is_superseded(evidence);
 
   if (promise_round_) request_promises();
@@ -272,10 +252,7 @@ void EtcdSupervisor::supervise_verified_member(const StartEvidence& evidence) {
   if (evidence.present.at(id_).has_quorum()) {
     member_->hung_tick_count = 0;
     space_.reclaim_space(member_->status);
-    // With an outdated roster, a new leader would undo the changes of its predecessor.
-    if (is_member_leader())
-      membership_.advance_membership(evidence, roster_.revision == member_->summary.controllers_revision);
-    return;
+    return advance_membership(evidence);
   }
   // A member that answers, and lacks a quorum because the others do, has nothing to gain from a restart.
   const bool is_hung = runtime_.now() >= member_->status_expires_at || check_replacement(evidence);
@@ -284,6 +261,18 @@ void EtcdSupervisor::supervise_verified_member(const StartEvidence& evidence) {
   spdlog::warn("killing the etcd member, which has served no read for {} s", kHangTimeout / 1s);
   // A later tick sees the exit. Waiting for it here would block this process on a hung disk.
   member_->process->send_signal(SIGKILL);
+}
+
+void EtcdSupervisor::advance_membership(StartEvidence evidence) {
+  const Time now = runtime_.now();
+  if (selector_.has_rival_writer(now)) {
+    if (selector_.is_substitute()) return membership_.remove_unheard_leader(evidence);
+    // It is one of these. They get a vote again once they are heard.
+    std::erase_if(evidence.intended_voters, [&](PeerId id) { return !evidence.present.contains(id); });
+  }
+  if (!is_member_leader() || selector_.is_isolation_unconfirmed(now)) return;
+  // With an outdated roster, a new leader would undo the changes of its predecessor.
+  membership_.advance_membership(evidence, roster_.revision == member_->summary.controllers_revision);
 }
 
 // A leader that has stopped may have committed entries that this member has logged and not applied, and may

@@ -7,6 +7,7 @@
 #include "common/transport.h"
 #include "controller/etcd/etcd_host.h"
 #include "controller/etcd/evidence_collector.h"
+#include "controller/etcd/leader_selector.h"
 #include "controller/etcd/map_store.h"
 #include "controller/etcd/member_directory.h"
 #include "controller/etcd/membership_manager.h"
@@ -25,7 +26,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   EtcdSupervisor(const ProcessConfig& config, std::unique_ptr<MemberDirectory> directory, EtcdHost& host,
                  Runtime& runtime, Transport& transport, HttpClient& http);
 
-  // Also true on one follower while the leader's controller is silent, as when only that process hangs.
+  // See LeaderSelector. Also true on one follower while the leader's controller is silent, as when only that process hangs.
   [[nodiscard]] bool is_leader() const override;
   [[nodiscard]] bool has_slow_disk() const override { return sync_monitor_.is_slow(); }
   // Does nothing unless the target is a voter in the quorum.
@@ -94,6 +95,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   void send_status(const StartEvidence& evidence);
   void supervise_unverified_member(const StartEvidence& evidence);
   void supervise_verified_member(const StartEvidence& evidence);
+  void advance_membership(StartEvidence evidence);
   void update_running_wal(const StartEvidence& evidence);
   void consider_start(const StartEvidence& evidence);
   void handle_member_exit(int exit_code);
@@ -138,6 +140,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   EtcdClient client_;
   MapStore store_;
   EvidenceCollector collector_;
+  LeaderSelector selector_;
   MembershipManager membership_;
   SpaceManager space_;
   SyncMonitor sync_monitor_;
@@ -165,8 +168,6 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   Duration backoff_{};
   std::vector<uint64_t> confirmed_attempts_;
   Time confirmation_expires_at_{};
-  Time leader_controller_seen_at_{};
-  bool is_substitute_leader_ = false;
   // See is_superseded().
   bool is_superseded_ = false;
   // The status that the other controllers received last, and when it is repeated at the latest.
