@@ -13,6 +13,10 @@ std::set<PeerId> list_intended_voters(const wire::ClusterSettings& settings) {
   return voters;
 }
 
+std::optional<SiteId> get_pinned_site(const wire::ClusterSettings& settings) {
+  return settings.has_quorum_pin() ? std::optional(settings.quorum_pin().site()) : std::nullopt;
+}
+
 const wire::NodeInfo* find_controller(const wire::ClusterSettings& settings, PeerId id) {
   const auto row = std::ranges::find(settings.controllers(), id, &wire::NodeInfo::id);
   return row == settings.controllers().end() ? nullptr : &*row;

@@ -3,6 +3,7 @@
 // Which controllers the cluster map intends to vote. The metadata store follows one member at a time.
 
 #include <algorithm>
+#include <optional>
 #include <set>
 
 #include "common/ids.h"
@@ -12,6 +13,8 @@ namespace twinstore {
 
 // Every controller that is not leaving; of those, only the pinned ones while the quorum is pinned.
 std::set<PeerId> list_intended_voters(const wire::ClusterSettings& settings);
+
+std::optional<SiteId> get_pinned_site(const wire::ClusterSettings& settings);
 
 // Null if there is none.
 const wire::NodeInfo* find_controller(const wire::ClusterSettings& settings, PeerId id);

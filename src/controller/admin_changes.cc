@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/controller_votes.h"
 #include "cluster/health_findings.h"
 #include "cluster/map_outline.h"
 #include "cluster/outvoted_copy.h"
@@ -41,6 +42,12 @@ Result<AdminChange> plan_site_drain(const ClusterMap& map, const ClusterView& vi
     return make_error(ErrorCode::kFailedPrecondition,
                       "refused: site {} is {}, so it cannot take over every volume",
                       get_site_name(map, other), is_other_drained ? "drained" : "impaired");
+  }
+  if (get_pinned_site(settings) == *site) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "refused: the controllers' quorum is pinned to site {}, whose shutdown would stop both "
+                      "sites; run `site pin-quorum {}` first",
+                      request.site(), get_site_name(map, other));
   }
   const Result<> checked =
       check_volumes(map, "have no in-sync copy at the other site", [&](const wire::VolumeInfo& volume) {

@@ -120,8 +120,7 @@ void Controller::tick() {
   refuse_expired_admin_calls();
   incidents_.observe_leadership(is_active(), peers_.find_active_controller(runtime_.now()) != 0, get_map(),
                                 runtime_.now());
-  controller_planner_.observe_controllers(get_map(), peers_.get_live_controllers(runtime_.now()),
-                                          runtime_.now());
+  controller_planner_.observe_controllers(get_map(), get_controller_states(runtime_.now()), runtime_.now());
   decide();
   if (runtime_.now() >= next_report_time_ && !is_removed(options_.id)) send_controller_report();
   transfer_leadership_if_due();

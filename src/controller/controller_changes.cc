@@ -11,14 +11,13 @@
 #include "common/topology.h"
 #include "controller/admin_checks.h"
 #include "controller/revision_planner.h"
+#include "controller/vote_safety.h"
 
 namespace twinstore {
 namespace {
 
 // Every node reports to every controller, and each etcd commit goes to every voter.
 constexpr size_t kMaxControllerCount = 7;
-// Fewer survive no failure, and nothing detects the rollback of a single voter.
-constexpr size_t kMinVoterCount = 3;
 // The restart of a witness during a drain moves no vote, and a witness that keeps failing gets none back.
 constexpr Duration kDrainPinDelay = 5s;
 constexpr Duration kDrainUnpinDelay = 10s;
@@ -53,64 +52,151 @@ Result<wire::NodeInfo*> find_named_controller(wire::ClusterSettings& settings, c
   return make_error(ErrorCode::kNotFound, "the cluster has no controller {}", quote_text(name));
 }
 
-// Gives the site's controllers a majority of one. The other votes only let the quorum survive the failure of
-// one of them, so they go to controllers that run, and last to a witness, which may be about to stop.
-void choose_other_voters(const std::set<PeerId>& live, wire::ClusterSettings& settings) {
+// Whether `id` votes, or can be expected to once it is given a vote.
+bool can_vote(const ControllerStates& states, PeerId id) {
+  return states.voters.contains(id) ? states.voting.contains(id) : states.live.contains(id);
+}
+
+// Gives the site's controllers that have started a majority of one. The other votes only let the quorum
+// survive the failure of one of them, so they go to controllers that can vote, and last to a witness, which
+// may be about to stop.
+void choose_other_voters(const ControllerStates& states, wire::ClusterSettings& settings) {
+  if (!settings.has_quorum_pin()) return;
   wire::QuorumPin& pin = *settings.mutable_quorum_pin();
   std::vector<const wire::NodeInfo*> others;
   for (const wire::NodeInfo& row : settings.controllers()) {
-    if (is_staying(row) && row.site() != pin.site()) others.push_back(&row);
+    if (!row.is_leaving() && row.site() != pin.site()) others.push_back(&row);
   }
   std::ranges::sort(others, {}, [&](const wire::NodeInfo* row) {
-    return std::tuple(!live.contains(row->id()), row->site() == kWitnessSite, row->id());
+    return std::tuple(!can_vote(states, row->id()), row->site() == kWitnessSite,
+                      !states.voters.contains(row->id()), row->id());
   });
-  const size_t site_count = list_site_controllers(settings, pin.site()).size();
+  const auto site_count = std::ranges::count_if(list_site_controllers(settings, pin.site()), [&](PeerId id) {
+    return states.voters.contains(id) || states.live.contains(id);
+  });
+  others.resize(std::min<size_t>(others.size(), site_count > 2 ? site_count - 1 : 1));
   pin.clear_other_voters();
-  for (size_t index = 0; index + 1 < site_count && index < others.size(); ++index)
-    pin.add_other_voters(others[index]->id());
+  for (const wire::NodeInfo* row : others) pin.add_other_voters(row->id());
 }
 
-bool can_pin_quorum(const wire::ClusterSettings& settings, SiteId site, const std::set<PeerId>& live) {
-  const std::set<PeerId> controllers = list_site_controllers(settings, site);
-  return controllers.size() >= get_quorum_size(kMinVoterCount) && std::ranges::includes(live, controllers);
+Voters make_voters(const wire::ClusterSettings& settings, const std::set<PeerId>& ids,
+                   const std::set<PeerId>& voting) {
+  Voters voters;
+  for (const wire::NodeInfo& row : settings.controllers()) {
+    if (ids.contains(row.id())) voters[row.id()] = {row.site(), voting.contains(row.id())};
+  }
+  return voters;
 }
 
-// Fails unless `controllers` keep a quorum after the loss of either site, and have a survivor in the other.
-Result<> check_site_loss(const ClusterMap& map, const wire::ClusterSettings& settings,
-                         const std::set<PeerId>& controllers) {
-  for (const SiteId site : {0U, 1U}) {
-    const auto is_in_site = [&](PeerId id) { return find_controller(settings, id)->site() == site; };
-    const auto site_count = std::ranges::count_if(controllers, is_in_site);
-    if (site_count == 0) {
-      return make_error(ErrorCode::kFailedPrecondition, "refused: site {} would have no controller",
-                        get_site_name(map, site));
-    }
-    if (has_quorum(controllers, std::not_fn(is_in_site))) continue;
+// Where the safe steps toward some settings end.
+struct Forecast {
+  Voters voters;
+  VoteChanges blocked;
+};
+
+Forecast forecast_votes(wire::ClusterSettings settings, const ControllerStates& states) {
+  for (wire::NodeInfo& row : *settings.mutable_controllers()) {
+    if (states.live.contains(row.successor())) row.set_is_leaving(true);
+  }
+  choose_other_voters(states, settings);
+  const std::set<PeerId> intended = list_intended_voters(settings);
+  Forecast forecast{.voters = make_voters(settings, states.voters, states.voting)};
+  auto& [voters, blocked] = forecast;
+  for (const wire::NodeInfo& row : settings.controllers()) {
+    const bool is_intended = intended.contains(row.id());
+    if (voters.contains(row.id()) ? !is_intended : is_intended && states.live.contains(row.id()))
+      blocked[row.id()] = row.site();
+  }
+  while (const PeerId next = choose_vote_change(voters, blocked, get_pinned_site(settings))) {
+    voters = toggle_voter(std::move(voters), next, blocked.at(next));
+    blocked.erase(next);
+  }
+  return forecast;
+}
+
+// The states in which `added` starts after every other change has ended. Its steps may wait for any
+// controller that stays, so all of those run by then.
+ControllerStates forecast_late_start(const wire::ClusterSettings& settings, ControllerStates states,
+                                     PeerId added) {
+  states.live.merge(
+      select_controllers(settings, [&](const auto& row) { return row.id() != added && is_staying(row); }));
+  states.voting = states.live;
+  const Voters voters = forecast_votes(settings, states).voters;
+  states.voters.clear();
+  for (const auto& [id, voter] : voters) states.voters.insert(id);
+  states.live.insert(added);
+  return states;
+}
+
+// judge_vote_change() as the refusal of a command.
+Result<> check_vote_change(const ClusterMap& map, const wire::ClusterSettings& settings, const Voters& before,
+                           const Voters& after, std::optional<SiteId> pinned_site) {
+  const std::optional<VoteDefect> defect = judge_vote_change(before, after, pinned_site);
+  if (!defect) return {};
+  std::set<PeerId> stopped;
+  for (const auto& [id, voter] : after) {
+    if (!voter.is_voting) stopped.insert(id);
+  }
+  if (defect->kind == VoteDefect::Kind::kSingleVoter)
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "refused: one voter would remain; start or add another controller first");
+  if (defect->kind == VoteDefect::Kind::kNoQuorum) {
     return make_error(
         ErrorCode::kFailedPrecondition,
-        "refused: site {} would have {} of {} controllers, so its loss would leave no quorum. "
-        "`controller move` replaces a controller, and `site pin-quorum` covers an absent witness",
-        get_site_name(map, site), site_count, controllers.size());
+        "refused: {} of the {} remaining voters do not vote now, which would leave no quorum: {}",
+        stopped.size(), after.size(), format_names(settings, stopped));
+  }
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "refused: at some step, site {} would have {} of {} controllers{}, so its loss would leave no quorum. "
+      "Add and start a witness first. A `controller move` is also safe after `site pin-quorum`, or once the "
+      "old controller is stopped",
+      get_site_name(map, defect->site), count_site_voters(after, defect->site), after.size(),
+      stopped.empty() ? "" : fmt::format(" while {} would not vote", format_names(settings, stopped)));
+}
+
+// Judges the controllers that stay in the end, all of them voting, and then the steps of those in `changing`.
+Result<> check_controller_change(const ClusterMap& map, const wire::ClusterSettings& settings,
+                                 const ControllerStates& states, const std::set<PeerId>& changing) {
+  for (const SiteId site : {0U, 1U}) {
+    if (list_site_controllers(settings, site).empty())
+      return make_error(ErrorCode::kFailedPrecondition, "refused: site {} would have no controller",
+                        get_site_name(map, site));
+  }
+  const auto list_staying = [](const wire::ClusterSettings& source) {
+    const std::set<PeerId> staying = select_controllers(source, is_staying);
+    return make_voters(source, staying, staying);
+  };
+  if (Result<> result = check_vote_change(map, settings, list_staying(map.get_settings()),
+                                          list_staying(settings), std::nullopt);
+      !result)
+    return result;
+  const auto [voters, blocked] = forecast_votes(settings, states);
+  for (const auto& [id, site] : blocked) {
+    if (changing.contains(id))
+      return check_vote_change(map, settings, voters, toggle_voter(voters, id, site),
+                               get_pinned_site(settings));
   }
   return {};
 }
 
-// A controller that has never started would count toward the quorum, and cannot help to form it.
-Result<> check_running_quorum(const wire::ClusterSettings& settings, const ControllerStates& states) {
-  std::set<PeerId> voters = list_intended_voters(settings);
-  std::erase_if(voters, [&](PeerId id) { return !states.voters.contains(id) && !states.live.contains(id); });
-  if (voters.size() < kMinVoterCount) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "refused: only {} would vote; at least {} controllers must",
-                      format_names(settings, voters), kMinVoterCount);
-  }
-  const auto will_vote = [&](PeerId id) { return states.voting.contains(id) || !states.voters.contains(id); };
-  if (has_quorum(voters, will_vote)) return {};
-  const size_t voter_count = voters.size();
-  std::erase_if(voters, will_vote);
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "refused: {} of the {} remaining voters do not vote now, which would leave no quorum: {}",
-                    voters.size(), voter_count, format_names(settings, voters));
+// Whether the controllers of `site` would become a quorum by themselves.
+bool can_pin_quorum(wire::ClusterSettings settings, const ControllerStates& states, SiteId site) {
+  settings.mutable_quorum_pin()->set_site(site);
+  return list_site_controllers(settings, site).size() >= 2 &&
+         has_voting_quorum(forecast_votes(std::move(settings), states).voters, {1 - site, kWitnessSite});
+}
+
+// Whether, without a pin, every running controller would get its vote, and witnesses would outvote
+// `lost_site`.
+bool can_unpin_quorum(wire::ClusterSettings settings, const ControllerStates& states, SiteId lost_site) {
+  settings.clear_quorum_pin();
+  const auto [voters, blocked] = forecast_votes(std::move(settings), states);
+  const auto is_voting_witness = [](const auto& entry) {
+    return entry.second == Voter{.site = kWitnessSite};
+  };
+  return blocked.empty() && has_voting_quorum(voters, {lost_site}) &&
+         std::ranges::any_of(voters, is_voting_witness);
 }
 
 Result<wire::NodeInfo> make_controller_row(const ClusterMap& map, const v1::AddControllerRequest& request) {
@@ -161,7 +247,7 @@ Result<> check_row_is_unused(const ClusterMap& map, const wire::NodeInfo& row) {
 
 // Each of these changes `settings`, which begin as those of `map`.
 
-Result<AdminChange> plan_change(const ClusterMap& map, const ControllerStates& /*states*/,
+Result<AdminChange> plan_change(const ClusterMap& map, const ControllerStates& states,
                                 const v1::AddControllerRequest& request, wire::ClusterSettings& settings) {
   const Result<wire::NodeInfo> row = make_controller_row(map, request);
   if (!row) return tl::unexpected(row.error());
@@ -173,6 +259,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ControllerStates& /
   if (const Result<> unused = check_row_is_unused(map, *row); !unused) return tl::unexpected(unused.error());
   AdminChange change{.event_code = "CONTROLLER_ADDED",
                      .description = fmt::format("Add controller {} at site {}", row->name(), request.site())};
+  std::set<PeerId> changing = {row->id()};
   if (!request.predecessor().empty()) {
     const Result<wire::NodeInfo*> predecessor = find_named_controller(settings, request.predecessor());
     if (!predecessor) return tl::unexpected(predecessor.error());
@@ -186,6 +273,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ControllerStates& /
           request.predecessor());
     }
     (*predecessor)->set_successor(row->id());
+    changing.insert((*predecessor)->id());
     change.description += fmt::format(", and remove {} once it votes", request.predecessor());
   }
   *settings.add_controllers() = *row;
@@ -195,7 +283,11 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ControllerStates& /
                       "refused: the cluster has {} controllers, its limit; `controller move` replaces one",
                       kMaxControllerCount);
   }
-  return check_site_loss(map, settings, staying).map([&] { return change; });
+  wire::ClusterSettings lasting = settings;
+  // It ends without a command.
+  if (lasting.quorum_pin().is_for_drain()) lasting.clear_quorum_pin();
+  return check_controller_change(map, lasting, forecast_late_start(lasting, states, row->id()), changing)
+      .map([&] { return change; });
 }
 
 Result<AdminChange> plan_change(const ClusterMap& map, const ControllerStates& states,
@@ -204,19 +296,14 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ControllerStates& s
   if (!row) return tl::unexpected(row.error());
   (*row)->set_is_leaving(true);
   for (wire::NodeInfo& other : *settings.mutable_controllers()) {
-    if (other.successor() == (*row)->id()) other.clear_successor();
+    if (other.successor() != (*row)->id()) continue;
+    other.clear_successor();
+    other.set_is_leaving(false);
   }
-  // An addition is no substitute until its controller has started.
-  const std::set<PeerId> started = select_controllers(settings, [&](const wire::NodeInfo& other) {
-    return !other.is_leaving() && (states.voters.contains(other.id()) || states.live.contains(other.id()));
+  return check_controller_change(map, settings, states, {(*row)->id()}).map([&] {
+    return AdminChange{.event_code = "CONTROLLER_LEAVING",
+                       .description = "Remove controller " + request.name()};
   });
-  const bool has_started = states.voters.contains((*row)->id()) || states.live.contains((*row)->id());
-  return check_site_loss(map, settings, select_controllers(settings, is_staying))
-      .and_then([&] { return has_started ? check_site_loss(map, settings, started) : Result<>(); })
-      .map([&] {
-        return AdminChange{.event_code = "CONTROLLER_LEAVING",
-                           .description = "Remove controller " + request.name()};
-      });
 }
 
 Result<AdminChange> plan_change(const ClusterMap& map, const ControllerStates& states,
@@ -231,11 +318,17 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ControllerStates& s
     settings.clear_quorum_pin();
     return AdminChange{.event_code = "QUORUM_UNPINNED", .description = "Return its vote to every controller"};
   }
-  if (!can_pin_quorum(settings, *site, states.live)) {
+  if (settings.has_drained_site() && settings.drained_site() == *site) {
     return make_error(
         ErrorCode::kFailedPrecondition,
-        "refused: site {} is a quorum only with two or more controllers, all of them running; it has {}",
-        request.site(), format_names(settings, list_site_controllers(settings, *site)));
+        "refused: site {0} is drained, and its shutdown would stop both sites; run `site undrain {0}` first",
+        request.site());
+  }
+  if (!can_pin_quorum(settings, states, *site)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "refused: site {} is a quorum only with two or more controllers, all of them running "
+                      "with their etcd members; it has {}",
+                      request.site(), format_names(settings, list_site_controllers(settings, *site)));
   }
   settings.clear_quorum_pin();
   settings.mutable_quorum_pin()->set_site(*site);
@@ -247,7 +340,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ControllerStates& s
 }
 
 void finish_settings(const ClusterMap& map, const ControllerStates& states, wire::ClusterSettings& settings) {
-  if (settings.has_quorum_pin()) choose_other_voters(states.live, settings);
+  choose_other_voters(states, settings);
   settings.set_controllers_revision(map.get_revision() + 1);
 }
 
@@ -260,28 +353,38 @@ Result<AdminChange> plan_call(const ClusterMap& map, const ControllerStates& sta
   Result<AdminChange> change = plan_change(map, states, *request, settings);
   if (!change) return change;
   finish_settings(map, states, settings);
-  if (const Result<> checked = check_running_quorum(settings, states); !checked)
-    return tl::unexpected(checked.error());
   *change->update.mutable_settings() = std::move(settings);
   change->is_dry_run = request->is_dry_run();
   return change;
 }
 
-// Lets a controller leave once its successor votes, and deletes its row once the store has removed it.
+// Whether the successor of `row` votes, or runs and cannot get a vote beside the present voters.
+bool is_successor_ready(const ControllerStates& states, const wire::ClusterSettings& settings,
+                        const wire::NodeInfo& row) {
+  const PeerId successor = row.successor();
+  if (!can_vote(states, successor)) return false;
+  const Voters voters = make_voters(settings, states.voters, states.voting);
+  return voters.contains(successor) || !list_intended_voters(settings).contains(successor) ||
+         judge_vote_change(voters,
+                           toggle_voter(voters, successor, find_controller(settings, successor)->site()),
+                           get_pinned_site(settings));
+}
+
+// Lets a controller leave once its successor is ready, and deletes its row once the store has removed it.
 void advance_departures(const ControllerStates& states, wire::ClusterSettings& settings,
                         wire::MapUpdate& update) {
   auto& rows = *settings.mutable_controllers();
   for (auto row = rows.begin(); row != rows.end();) {
-    if (!is_staying(*row) && !states.voters.contains(row->id())) {
+    if (row->is_leaving() && !states.voters.contains(row->id())) {
       TWINSTORE_PROBE("controller.remove_controller");
       add_event(update, "CONTROLLER_REMOVED", fmt::format("Controller {} has left the cluster", row->name()));
       settings.add_removed_controllers(row->id());
       row = rows.erase(row);
       continue;
     }
-    if (!row->is_leaving() && states.voting.contains(row->successor())) {
+    if (!row->is_leaving() && is_successor_ready(states, settings, *row)) {
       add_event(update, "CONTROLLER_LEAVING",
-                fmt::format("Remove controller {}, whose successor votes", row->name()));
+                fmt::format("Remove controller {}, whose successor is ready", row->name()));
       row->set_is_leaving(true);
     }
     ++row;
@@ -302,18 +405,16 @@ Result<AdminChange> plan_controller_change(const ClusterMap& map, const Controll
   return plan_call<v1::SetQuorumPinnedRequest>(map, states, call);
 }
 
-void ControllerPlanner::observe_controllers(const ClusterMap& map, const std::set<PeerId>& live, Time now) {
+void ControllerPlanner::observe_controllers(const ClusterMap& map, const ControllerStates& states, Time now) {
   const wire::ClusterSettings& settings = map.get_settings();
-  const std::set<PeerId> controllers = select_controllers(settings, std::not_fn(&wire::NodeInfo::is_leaving));
+  const Voters voters = make_voters(settings, states.voters, states.voting);
   for (const SiteId site : {0U, 1U}) {
-    const bool is_quorum = has_quorum(controllers, [&](PeerId id) {
-      return live.contains(id) && find_controller(settings, id)->site() != 1 - site;
-    });
     SiteQuorum& quorum = sites_[site];
     // If the site's own controllers are missing, no pin gives it a quorum.
-    quorum.is_lost =
-        quorum.loss_timer.add_sample(!is_quorum && can_pin_quorum(settings, site, live), now, kDrainPinDelay);
-    quorum.has_returned = quorum.return_timer.add_sample(is_quorum, now, kDrainUnpinDelay);
+    const bool needs_pin = !has_voting_quorum(voters, {1 - site}) && can_pin_quorum(settings, states, site);
+    quorum.is_lost = quorum.loss_timer.add_sample(needs_pin, now, kDrainPinDelay);
+    const bool can_unpin = get_pinned_site(settings) == site && can_unpin_quorum(settings, states, 1 - site);
+    quorum.has_returned = quorum.return_timer.add_sample(can_unpin, now, kDrainUnpinDelay);
   }
 }
 

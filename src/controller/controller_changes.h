@@ -22,8 +22,7 @@ struct ControllerStates {
 };
 
 bool is_controller_change(const wire::AdminCall& call);
-// As plan_admin_change(). It refuses a change after which no quorum would run, or after which the loss of a
-// site would leave none.
+// As plan_admin_change(). It refuses a change that no steps which judge_vote_change() allows can complete.
 Result<AdminChange> plan_controller_change(const ClusterMap& map, const ControllerStates& states,
                                            const wire::AdminCall& call);
 
@@ -31,11 +30,11 @@ Result<AdminChange> plan_controller_change(const ClusterMap& map, const Controll
 class ControllerPlanner {
  public:
   // Call periodically, also on a standby controller, so that the timers are current at a takeover.
-  void observe_controllers(const ClusterMap& map, const std::set<PeerId>& live, Time now);
+  void observe_controllers(const ClusterMap& map, const ControllerStates& states, Time now);
   void add_changes(const ClusterMap& map, const ControllerStates& states, wire::MapUpdate& update) const;
 
  private:
-  // Whether a site's controllers have a quorum without the other site's, with the votes that are not pinned.
+  // Whether a site's controllers have a quorum without the other site's, or would regain one without a pin.
   struct SiteQuorum {
     ConditionTimer loss_timer;
     ConditionTimer return_timer;

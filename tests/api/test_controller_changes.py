@@ -55,6 +55,8 @@ class GrowthTest(ControllerTestCase):
         self.assertIn("2 of 4 controllers", self.run_command("controller remove witness", exit_code=1))
         third = f"controller add north-c3 --site north {make_address_options()}"
         self.assertIn("3 of 6 controllers", self.run_command(third, exit_code=1))
+        move = f"controller move north-c1 north-c3 {make_address_options()}"
+        self.assertIn("2 of 4 controllers", self.run_command(move, exit_code=1))
         self.assertFalse((self.lab_directory / "north-c3").exists())
 
         # The command is interrupted after the map has the addition, and repeated.
@@ -100,6 +102,7 @@ class PinnedQuorumTest(ControllerTestCase):
         self.assertTrue(has_finding(self.wait_for_voters(pinned_voters), "QUORUM_PINNED"))
         self.run_command("site pin-quorum south")
         self.run_command("site undrain north")
+        self.assertIn("pinned to site south", self.run_command("site drain south", exit_code=1))
         self.assertIn("pinned to site south", self.run_command("site unpin-quorum north", exit_code=1))
         self.wait_for_member_list("north-c2", "has no vote")
         self.inject_faults("cut", "link")

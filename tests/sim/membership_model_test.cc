@@ -6,6 +6,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/controller_votes.h"
+#include "common/topology.h"
 #include "controller/etcd/membership_policy.h"
 #include "controller/etcd/voter_record.h"
 #include "sim/random.h"
@@ -217,7 +218,8 @@ class MembershipModel {
 
   [[nodiscard]] StartEvidence make_empty_evidence() const {
     StartEvidence evidence{.self = leader_, .intended_voters = intended_, .highest_node_revision = 1};
-    for (const auto& [id, controller] : controllers_) evidence.controller_sites[id] = id % 3;
+    // Among witnesses, every change that keeps the quorum is allowed.
+    for (const auto& [id, controller] : controllers_) evidence.controller_sites[id] = kWitnessSite;
     return evidence;
   }
 

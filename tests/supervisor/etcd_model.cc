@@ -244,6 +244,8 @@ void EtcdModel::Machine::run_tick() {
     const auto knows_removal = [&](const Machine* other) {
       return other->memory_->store.removed_ids.contains(wal.member_id);
     };
+    // etcd runs for another second after it has applied its own removal, so a leader announces that commit.
+    if (knows_removal(this) && is_leader()) replicate_log();
     if (knows_removal(this) || std::ranges::any_of(list_peers(), knows_removal)) return exit_process(0);
     if (is_leader()) {
       replicate_log();
@@ -434,7 +436,8 @@ HttpResponse EtcdModel::Machine::serve_leader_request(const std::string& target,
                                                                    {"progress", progress}}}});
   }
   for (Machine* peer : list_peers()) {
-    if (!can_transfer_leadership || peer->wal.member_id != parse_id(json::parse(body).at("targetID"))) continue;
+    if (!can_transfer_leadership || peer->wal.member_id != parse_id(json::parse(body).at("targetID")))
+      continue;
     peer->copy_log(*this);
     // A transfer overrides the voters' leases.
     for (Machine* voter : peer->list_peers()) voter->memory_->contact_time = Time::min();

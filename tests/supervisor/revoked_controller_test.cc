@@ -15,8 +15,9 @@ struct Revocation {
 };
 
 std::ostream& operator<<(std::ostream& stream, const Revocation& revocation) {
-  return stream << fmt::format("{} witnesses, leader {}, revoked {}", revocation.witness_count, int{revocation.leader},
-                               fmt::join(std::vector<int>(revocation.revoked.begin(), revocation.revoked.end()), " "));
+  return stream << fmt::format(
+             "{} witnesses, leader {}, revoked {}", revocation.witness_count, int{revocation.leader},
+             fmt::join(std::vector<int>(revocation.revoked.begin(), revocation.revoked.end()), " "));
 }
 
 // One controller of each role stands for the others.
@@ -24,7 +25,8 @@ std::vector<Revocation> list_revocations() {
   std::vector<Revocation> revocations;
   for (const size_t witness_count : {1, 3}) {
     for (const ControllerIndex leader : {kNorth1, kSouth2, kWitness1}) {
-      for (const auto& revoked : std::vector<std::set<ControllerIndex>>{{kNorth1}, {kSouth2}, {kWitness1}, {kNorth1, kNorth2}})
+      for (const auto& revoked :
+           std::vector<std::set<ControllerIndex>>{{kNorth1}, {kSouth2}, {kWitness1}, {kNorth1, kNorth2}})
         revocations.push_back({witness_count, leader, revoked});
     }
   }

@@ -167,6 +167,13 @@ void SupervisedCluster::request_voters(const Indexes& voters) {
   }
   for (wire::NodeInfo& row : *settings.mutable_controllers())
     row.set_is_leaving(std::ranges::count(voters, row.id() - kFirstControllerId) == 0);
+  settings.clear_quorum_pin();
+  for (const SiteId site : {0U, 1U}) {
+    const auto get_site = [](ControllerIndex index) { return make_spec(index).site; };
+    if (std::cmp_less(std::ranges::count(voters, site, get_site), get_quorum_size(voters.size()))) continue;
+    settings.mutable_quorum_pin()->set_site(site);
+    for (const ControllerIndex index : voters) settings.mutable_quorum_pin()->add_other_voters(get_id(index));
+  }
   settings_.push_back(std::move(settings));
 }
 
@@ -252,10 +259,22 @@ std::string SupervisedCluster::confirm_action(ControllerIndex index, wire::Contr
   return get_supervisor(index).handle_control_request(request).refusal();
 }
 
-std::string SupervisedCluster::describe_members() const {
-  std::string text = fmt::format("requested: {}\n", fmt::join(list_intended_voters(settings_.back()), " "));
+std::string SupervisedCluster::describe_membership() const {
+  uint64_t record_index = 0;
+  for (const ControllerProcess& controller : controllers_) {
+    if (controller.supervisor)
+      record_index =
+          std::max(record_index, controller.supervisor->make_status().state().voter_record_index());
+  }
+  std::string text = fmt::format("record {}\n", record_index);
   for (const auto& [id, member] : model_.get_committed_store().members)
     text += fmt::format("member {}: {}{}\n", id, member.peer_url, member.is_learner ? ", learner" : "");
+  return text;
+}
+
+std::string SupervisedCluster::describe_members() const {
+  std::string text = fmt::format("requested: {}\n{}", fmt::join(list_intended_voters(settings_.back()), " "),
+                                 describe_membership());
   for (const ControllerProcess& controller : controllers_) {
     if (controller.supervisor) text += controller.supervisor->make_status().ShortDebugString() + "\n";
   }

@@ -32,6 +32,8 @@ class SupervisedCluster {
   EtcdSupervisor& get_supervisor(ControllerIndex index) { return *controllers_[index].supervisor; }
   EtcdModel::Machine& get_machine(ControllerIndex index) { return *controllers_[index].machine; }
   wire::SupervisorStatus get_status(ControllerIndex index) { return get_supervisor(index).make_status(); }
+  // etcd's members and the index of the latest voter record, which each step of a change alters.
+  [[nodiscard]] std::string describe_membership() const;
   [[nodiscard]] std::string describe_members() const;
 
   // These have no effect on a controller that is already in the requested state.
@@ -54,8 +56,8 @@ class SupervisedCluster {
   // Drops the messages of this supervisor alone.
   std::optional<ControllerIndex> silent_controller;
 
-  // From now on the cluster keeps trying to commit a map that intends these voters. Each running controller
-  // gets the committed one after a delay.
+  // From now on the cluster keeps trying to commit a map that intends these voters, with a pin if one site
+  // has a majority. Each running controller gets the committed one after a delay.
   void request_voters(const Indexes& voters);
   // Whether the committed map has the requested voters, and etcd and their supervisors have no others.
   [[nodiscard]] bool has_requested_voters();

@@ -170,6 +170,42 @@ TEST_F(OneWitnessTest, RestartedMajorityResumesAfterConfirmation) {
   expect_map_survives(kPinned);
 }
 
+// Only the witness, which has no vote, hears that North has a quorum.
+TEST_F(OneWitnessTest, RecoveryIsRefusedInTheSiteThatALinkCutSeparatesFromThePin) {
+  request_voters(kPinned);
+  ASSERT_TRUE(wait_until([&] { return has_requested_voters(); }));
+  cut_network(kNorth, kSouth);
+  run_for(5s);
+  EXPECT_THAT(confirm_action(kSouth1, Request::ACTION_RECOVER), HasSubstr("only cut off"));
+  kill_controllers(kNorth);
+  run_for(5s);
+  EXPECT_EQ(confirm_action(kSouth1, Request::ACTION_RECOVER), "");
+}
+
+// Two controllers in each site and no witness survive the loss of neither.
+TEST_F(OneWitnessTest, UnpinningWaitsForTheWitness) {
+  kill_controllers({kWitness1});
+  request_voters(kPinned);
+  ASSERT_TRUE(wait_until([&] { return has_requested_voters(); }));
+  request_voters(kFive);
+  run_for(5s);
+  expect_stopped({kSouth2}, "waits for a witness");
+  start_controllers({kWitness1});
+  ASSERT_TRUE(wait_until([&] { return has_requested_voters(); }));
+}
+
+TEST_F(OneWitnessTest, OneVoterInEachLocationGrowsOnceBothSitesHaveAnother) {
+  kill_controllers({kNorth2, kSouth2});
+  request_voters({kNorth1, kSouth1, kWitness1});
+  ASSERT_TRUE(wait_until([&] { return has_requested_voters(); }));
+  request_voters(kFive);
+  start_controllers({kNorth2});
+  run_for(5s);
+  expect_stopped({kNorth2}, "waits for a witness");
+  start_controllers({kSouth2});
+  ASSERT_TRUE(wait_until([&] { return has_requested_voters(); }));
+}
+
 // The check that the other tests rely on can fail.
 TEST(EtcdModel, ReportsTheForkAfterAWrongConfirmation) {
   SupervisedCluster cluster(1);

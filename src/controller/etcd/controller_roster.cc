@@ -19,7 +19,8 @@ ControllerRoster make_controller_roster(const Topology& topology) {
 
 ControllerRoster make_controller_roster(const Topology& topology, const wire::ClusterSettings& settings) {
   ControllerRoster roster{.revision = settings.controllers_revision(),
-                          .intended_voters = list_intended_voters(settings)};
+                          .intended_voters = list_intended_voters(settings),
+                          .pinned_site = get_pinned_site(settings)};
   for (const wire::NodeInfo& row : settings.controllers()) {
     ControllerSpec& controller = roster.controllers.emplace_back();
     controller.id = row.id();

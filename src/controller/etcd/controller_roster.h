@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -16,6 +17,7 @@ struct ControllerRoster {
   // Only the fields that other processes need are set.
   std::vector<ControllerSpec> controllers;
   std::set<PeerId> intended_voters;
+  std::optional<SiteId> pinned_site;
 
   // Null if there is none.
   [[nodiscard]] const ControllerSpec* find_controller(PeerId id) const;

@@ -30,6 +30,7 @@ void EvidenceCollector::record_report(Time now, NodeId node, const wire::NodeRep
 StartEvidence EvidenceCollector::collect_evidence(Time now, const wire::SupervisorStatus& self) const {
   StartEvidence evidence{.self = self.controller(),
                          .intended_voters = roster_.intended_voters,
+                         .pinned_site = roster_.pinned_site,
                          .node_count = node_count_,
                          .highest_node_revision = highest_node_revision_};
   for (const ControllerSpec& controller : roster_.controllers)

@@ -36,7 +36,8 @@ PeerId select_substitute(const StartEvidence& evidence) {
 void LeaderSelector::observe_evidence(Time now, const StartEvidence& evidence, bool is_member_leader) {
   const bool has_quorum = evidence.present.at(evidence.self).has_quorum();
   if (!has_quorum || is_leader_controller_present(evidence)) leader_controller_seen_at_ = now;
-  is_substitute_ = now - leader_controller_seen_at_ > kSubstituteDelay && select_substitute(evidence) == evidence.self;
+  is_substitute_ =
+      now - leader_controller_seen_at_ > kSubstituteDelay && select_substitute(evidence) == evidence.self;
   isolated_since_ = is_quorum_heard(evidence) ? std::nullopt : std::optional(isolated_since_.value_or(now));
   is_eligible_ = !isolated_since_ && !is_superseded(evidence);
   if (!is_selected(is_member_leader)) writes_ = {};
@@ -45,7 +46,8 @@ void LeaderSelector::observe_evidence(Time now, const StartEvidence& evidence, b
 void LeaderSelector::record_commit(Time now, Revision revision) {
   const Revision previous = std::exchange(writes_.own_revision, revision);
   if (previous == 0 || revision <= previous + 1) return;
-  if (!writes_.first_rival_time || now - writes_.last_rival_time >= kRivalMemory) writes_.first_rival_time = now;
+  if (!writes_.first_rival_time || now - writes_.last_rival_time >= kRivalMemory)
+    writes_.first_rival_time = now;
   writes_.last_rival_time = now;
 }
 
@@ -54,7 +56,8 @@ bool LeaderSelector::is_isolation_unconfirmed(Time now) const {
 }
 
 bool LeaderSelector::has_rival_writer(Time now) const {
-  return writes_.first_rival_time && writes_.last_rival_time - *writes_.first_rival_time >= kMinRivalDuration &&
+  return writes_.first_rival_time &&
+         writes_.last_rival_time - *writes_.first_rival_time >= kMinRivalDuration &&
          now - writes_.last_rival_time < kRivalMemory;
 }
 

@@ -66,8 +66,9 @@ void MembershipManager::remove_unheard_leader(const StartEvidence& evidence) {
   client_.list_members(lifetime_.bind([this, evidence](const Result<std::vector<EtcdMember>>& members) {
     is_busy_ = false;
     if (!members || !can_remove_unheard_leader(evidence, members->size())) return;
-    client_.remove_member(evidence.present.at(evidence.self).leader_id(),
-                          make_step_completion("remove the leader, whose controller commits and is not heard"));
+    client_.remove_member(
+        evidence.present.at(evidence.self).leader_id(),
+        make_step_completion("remove the leader, whose controller commits and is not heard"));
   }));
 }
 

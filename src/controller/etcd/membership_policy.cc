@@ -4,17 +4,64 @@
 #include <optional>
 
 #include "cluster/controller_votes.h"
+#include "common/topology.h"
 #include "controller/etcd/voter_record.h"
+#include "controller/vote_safety.h"
 
 namespace twinstore {
 namespace {
 
 using Action = MembershipAction;
 
+// An outdated roster may lack `controller`.
+SiteId get_site(const StartEvidence& evidence, PeerId controller) {
+  const auto site = evidence.controller_sites.find(controller);
+  return site == evidence.controller_sites.end() ? kWitnessSite : site->second;
+}
+
+// The certain voters of the record of `evidence.self`.
+Voters list_recorded_voters(const StartEvidence& evidence) {
+  Voters voters;
+  for (const PeerId id : evidence.present.at(evidence.self).state().voters()) {
+    const auto status = evidence.present.find(id);
+    voters[id] = {get_site(evidence, id), status != evidence.present.end() && status->second.has_quorum()};
+  }
+  return voters;
+}
+
+bool needs_empty_member(const StartEvidence& evidence, PeerId controller) {
+  const auto status = evidence.present.find(controller);
+  return status != evidence.present.end() && status->second.is_join_requested() &&
+         status->second.needs_replacement();
+}
+
+VoteChanges list_vote_changes(const StartEvidence& evidence, const Voters& voters) {
+  VoteChanges changing;
+  for (const auto& [id, voter] : voters) {
+    if (!evidence.intended_voters.contains(id)) changing[id] = voter.site;
+  }
+  for (const PeerId id : evidence.intended_voters) {
+    if (!voters.contains(id) && needs_empty_member(evidence, id)) changing[id] = get_site(evidence, id);
+  }
+  return changing;
+}
+
+bool can_add_voter(const StartEvidence& evidence, const Voters& voters, PeerId controller) {
+  VoteChanges changing = list_vote_changes(evidence, voters);
+  changing[controller] = get_site(evidence, controller);
+  return can_change_vote(voters, controller, changing, evidence.pinned_site);
+}
+
 class StepPlanner {
  public:
   StepPlanner(const StartEvidence& evidence, const std::vector<ConfiguredMember>& members)
-      : evidence_(evidence), members_(members), record_(evidence.present.at(evidence.self).state()) {}
+      : evidence_(evidence),
+        members_(members),
+        record_(evidence.present.at(evidence.self).state()),
+        voters_(list_recorded_voters(evidence)) {
+    for (auto& [id, voter] : voters_)
+      voter.is_voting &= find_member(id) != nullptr && find_member(id)->is_acknowledging;
+  }
 
   [[nodiscard]] MembershipStep plan_step(const KnownLearner& learner) const {
     if (const std::optional<MembershipStep> step = yield_to_unheard_quorum()) return *step;
@@ -30,8 +77,8 @@ class StepPlanner {
         })) {
       return {};
     }
-    const PeerId joiner = choose_joiner();
-    if (joiner != 0 && is_recorded(joiner) && find_member(joiner) == nullptr)
+    const PeerId joiner = choose_replaced_voter();
+    if (joiner != 0 && find_member(joiner) == nullptr)
       return {members_.size() % 2 == 0 ? Action::kAddVoter : Action::kAddLearner, joiner};
     // An announced removal is never called off, because a former leader's request for it may still arrive.
     if (record_.leaving_voter() != 0 && can_remove(record_.leaving_voter())) return remove_leaving_voter();
@@ -41,9 +88,7 @@ class StepPlanner {
   }
 
  private:
-  [[nodiscard]] bool is_recorded(PeerId controller) const {
-    return std::ranges::count(record_.voters(), controller) > 0;
-  }
+  [[nodiscard]] bool is_recorded(PeerId controller) const { return voters_.contains(controller); }
 
   [[nodiscard]] bool is_voting(PeerId controller) const {
     const auto status = evidence_.present.find(controller);
@@ -105,7 +150,8 @@ class StepPlanner {
     MembershipStep promotion{Action::kPromoteLearner, controller, member.id};
     if (is_recorded(controller)) return promotion;
     if (record_.joining_voter() == controller) return is_record_stored() ? promotion : MembershipStep();
-    if (get_changing_voter(record_) != 0) return {Action::kRemoveMember, controller, member.id};
+    if (get_changing_voter(record_) != 0 || !can_add_voter(evidence_, voters_, controller))
+      return {Action::kRemoveMember, controller, member.id};
     MembershipStep announcement = make_record_step(0, 0);
     announcement.record.set_joining_voter(controller);
     return announcement;
@@ -125,71 +171,75 @@ class StepPlanner {
     return std::nullopt;
   }
 
-  // The controller that gets an empty member next, or 0. An interrupted replacement is completed before
-  // another voter is removed; then witnesses go first.
-  [[nodiscard]] PeerId choose_joiner() const {
+  // The voter that gets an empty member next, or 0. An interrupted replacement is completed before another
+  // voter is removed; then witnesses go first.
+  [[nodiscard]] PeerId choose_replaced_voter() const {
     std::vector<PeerId> candidates;
-    for (const auto& [id, status] : evidence_.present) {
-      if (status.is_join_requested() && status.needs_replacement() &&
-          evidence_.intended_voters.contains(id) && id != record_.leaving_voter())
-        candidates.push_back(id);
+    for (const auto& [id, voter] : voters_) {
+      // An announced removal may need the vote of one that is to leave later.
+      const bool is_needed = evidence_.intended_voters.contains(id) || record_.leaving_voter() != 0;
+      if (is_needed && needs_empty_member(evidence_, id)) candidates.push_back(id);
     }
     if (candidates.empty()) return 0;
     return std::ranges::max(candidates, {}, [&](PeerId id) {
-      return std::tuple(is_recorded(id), find_member(id) == nullptr, is_witness(evidence_, id));
+      return std::pair(find_member(id) == nullptr, is_witness(evidence_, id));
     });
   }
 
   [[nodiscard]] MembershipStep remove_leaving_voter() const {
     const PeerId leaving = record_.leaving_voter();
     if (!is_record_stored()) return {};
-    if (leaving != evidence_.self) return {Action::kRemoveMember, leaving, find_member(leaving)->id};
-    const PeerId successor = std::ranges::max(record_.voters(), {}, [&](PeerId voter) {
-      return std::tuple(is_voting(voter), evidence_.intended_voters.contains(voter),
-                        is_witness(evidence_, voter));
-    });
+    const auto get_rank = [&](PeerId voter) {
+      return std::tuple(is_voting(voter), get_site(evidence_, voter) == evidence_.pinned_site,
+                        evidence_.intended_voters.contains(voter), is_witness(evidence_, voter));
+    };
+    const PeerId successor = std::ranges::max(record_.voters(), {}, get_rank);
+    // If the quorum shrinks, a link cut could leave the pinned site unaware of that, and without the removed
+    // vote.
+    const bool needs_pinned_leader = members_.size() % 2 == 0 &&
+                                     get_site(evidence_, successor) == evidence_.pinned_site &&
+                                     get_site(evidence_, evidence_.self) != evidence_.pinned_site;
+    if (leaving != evidence_.self && !needs_pinned_leader)
+      return {Action::kRemoveMember, leaving, find_member(leaving)->id};
     return {Action::kTransferLeadership, successor, evidence_.present.at(successor).member_id()};
   }
 
   [[nodiscard]] MembershipStep announce_removal(PeerId controller) const {
-    // Nothing would detect the rollback of a single voter.
-    if (find_member(controller) != nullptr && (members_.size() <= 2 || !can_remove(controller))) return {};
     MembershipStep step = make_record_step(0, controller);
     step.record.set_leaving_voter(controller);
     return step;
   }
 
-  // Voters that do not vote leave first, then new ones join, and those that vote leave last. The number of
-  // failures that the quorum survives then never falls below that at the start or the end.
-  [[nodiscard]] MembershipStep begin_change(PeerId joiner) const {
-    std::vector<PeerId> leavers;
-    for (const PeerId voter : record_.voters()) {
-      // Among an even number of voters, a replacement lowers the quorum, so it is a removal and an addition.
-      if (!evidence_.intended_voters.contains(voter) || voter == joiner) leavers.push_back(voter);
-    }
-    if (leavers.empty() && joiner == 0) return {};
+  // A change is judged when it is announced. A failure after that is like one just after the change.
+  [[nodiscard]] MembershipStep begin_change(PeerId replaced_voter) const {
+    const VoteChanges changing = list_vote_changes(evidence_, voters_);
+    if (changing.empty() && replaced_voter == 0) return {};
     // The record must equal etcd's configuration first, or it would miss the one after the change.
-    for (const PeerId voter : record_.voters()) {
-      if (find_member(voter) == nullptr) return announce_removal(voter);
+    for (const auto& [id, voter] : voters_) {
+      if (find_member(id) == nullptr) return announce_removal(id);
     }
-    if (leavers.empty()) return {Action::kAddLearner, joiner};
-    const PeerId leaver = std::ranges::min(
-        leavers, {}, [&](PeerId voter) { return std::pair(is_voting(voter), voter == evidence_.self); });
-    if (is_voting(leaver) && joiner != 0 && !is_recorded(joiner)) return {Action::kAddLearner, joiner};
-    return announce_removal(leaver);
+    PeerId next = choose_vote_change(voters_, changing, evidence_.pinned_site, evidence_.self);
+    // Among an even number of voters, a replacement lowers the quorum, so it is a removal and an addition.
+    if (next == 0 && replaced_voter != 0)
+      next = choose_vote_change(voters_, {{replaced_voter, voters_.at(replaced_voter).site}},
+                                evidence_.pinned_site);
+    if (next == 0) return {};
+    return is_recorded(next) ? announce_removal(next) : MembershipStep{Action::kAddLearner, next};
   }
 
   const StartEvidence& evidence_;
   const std::vector<ConfiguredMember>& members_;
   const wire::SupervisorState& record_;
+  Voters voters_;
 };
 
 }  // namespace
 
 bool is_quorum_heard(const StartEvidence& evidence) {
-  return std::ranges::any_of(list_configurations(evidence.present.at(evidence.self).state()), [&](const VoterSet& voters) {
-    return has_quorum(voters, [&](PeerId voter) { return evidence.present.contains(voter); });
-  });
+  return std::ranges::any_of(
+      list_configurations(evidence.present.at(evidence.self).state()), [&](const VoterSet& voters) {
+        return has_quorum(voters, [&](PeerId voter) { return evidence.present.contains(voter); });
+      });
 }
 
 bool can_remove_unheard_leader(const StartEvidence& evidence, size_t member_count) {
@@ -201,10 +251,17 @@ bool can_remove_unheard_leader(const StartEvidence& evidence, size_t member_coun
          });
 }
 
+bool is_addition_postponed(const StartEvidence& evidence) {
+  const Voters voters = list_recorded_voters(evidence);
+  return !voters.contains(evidence.self) && has_voting_quorum(voters) &&
+         !can_add_voter(evidence, voters, evidence.self);
+}
+
 bool has_membership_work(const StartEvidence& evidence) {
   const wire::SupervisorState& record = evidence.present.at(evidence.self).state();
   const auto is_intended = [&](PeerId id) { return evidence.intended_voters.contains(id); };
-  return !is_quorum_heard(evidence) || get_changing_voter(record) != 0 || !std::ranges::all_of(record.voters(), is_intended) ||
+  return !is_quorum_heard(evidence) || get_changing_voter(record) != 0 ||
+         !std::ranges::all_of(record.voters(), is_intended) ||
          std::ranges::any_of(evidence.present, [&](const auto& controller) {
            const auto& [id, status] = controller;
            return (status.is_join_requested() && is_intended(id)) ||

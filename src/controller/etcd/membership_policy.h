@@ -34,7 +34,7 @@ enum class MembershipAction : uint8_t {
   // vote, and as a learner it would leave an even number of voters, which do not survive the loss of a site.
   kAddVoter,
   kReplaceVoter,
-  // The leader is the next to leave, or its controller does not hear the others.
+  // The leader is the next to leave, is outside the pinned site, or its controller does not hear the others.
   kTransferLeadership,
 };
 
@@ -53,6 +53,9 @@ bool is_quorum_heard(const StartEvidence& evidence);
 // Whether a follower may remove the leader from `member_count` members. It cannot write a record, so the size
 // of the quorum must stay.
 bool can_remove_unheard_leader(const StartEvidence& evidence, size_t member_count);
+
+// Whether `evidence.self` is no voter, and judge_vote_change() forbids its addition.
+bool is_addition_postponed(const StartEvidence& evidence);
 
 // Whether plan_membership_step() may have anything to do. It needs no call to etcd.
 bool has_membership_work(const StartEvidence& evidence);

@@ -415,6 +415,10 @@ StartDecision decide_start(const StartEvidence& evidence) {
   return {StartAction::kResume, rule};
 }
 
+bool has_serving_quorum(const StartEvidence& evidence) {
+  return !is_superseded(evidence) && !Census(evidence).live.empty();
+}
+
 Result<> check_restart_confirmation(const StartEvidence& evidence) {
   const Census census(evidence);
   if (Result<> result = check_quorum_is_lost(census); !result) return result;

@@ -3,6 +3,7 @@
 // When a stopped etcd member may start (C10). docs/controllers.md explains the rules.
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -20,9 +21,10 @@ inline constexpr uint64_t kResumeStallMillis = 10000;
 // What one supervisor knows at one instant.
 struct StartEvidence {
   PeerId self = 0;
-  // These two are from the ControllerRoster.
+  // These three are from the ControllerRoster.
   std::map<PeerId, SiteId> controller_sites;
   std::set<PeerId> intended_voters;
+  std::optional<SiteId> pinned_site;
   // The controllers that were heard from recently, `self` included. An outdated roster may lack some.
   std::map<PeerId, wire::SupervisorStatus> present;
   size_t node_count = 0;
@@ -73,6 +75,9 @@ bool has_current_data(const StartEvidence& evidence, const wire::SupervisorStatu
 // entry that the member may have forgotten.
 bool can_restart(const StartEvidence& evidence, const wire::SupervisorStatus& status,
                  const EtcdLeaderProgress& leader);
+
+// Whether a present controller is in a quorum whose maps the nodes accept.
+bool has_serving_quorum(const StartEvidence& evidence);
 
 // Each fails, with the reason, if an operator may not take that action on controller `self`.
 Result<> check_restart_confirmation(const StartEvidence& evidence);

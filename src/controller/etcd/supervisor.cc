@@ -97,9 +97,7 @@ bool EtcdSupervisor::is_member_leader() const {
          member_->status.leader_id == member_->status.member_id;
 }
 
-bool EtcdSupervisor::is_leader() const {
-  return is_serving() && selector_.is_selected(is_member_leader());
-}
+bool EtcdSupervisor::is_leader() const { return is_serving() && selector_.is_selected(is_member_leader()); }
 
 void EtcdSupervisor::transfer_leadership(PeerId controller) {
   if (controller == id_ || !is_member_leader() || member_->is_transferring) return;
@@ -297,6 +295,10 @@ void EtcdSupervisor::consider_start(const StartEvidence& evidence) {
   StartDecision decision = state.is_recovering()
                                ? StartDecision{StartAction::kResume, "an operator forced a recovery"}
                                : decide_start(evidence);
+  if (decision.action == StartAction::kJoin && is_addition_postponed(evidence))
+    decision.reason =
+        "its vote would leave no quorum after the loss of its site; it waits for a witness or a controller "
+        "of the other site, or for a voter of its own to leave";
   if (state.is_extracting())
     decision = {StartAction::kWait,
                 "a forced recovery was interrupted; run `twinstore controller recover` again"};

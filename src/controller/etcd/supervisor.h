@@ -26,7 +26,8 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   EtcdSupervisor(const ProcessConfig& config, std::unique_ptr<MemberDirectory> directory, EtcdHost& host,
                  Runtime& runtime, Transport& transport, HttpClient& http);
 
-  // See LeaderSelector. Also true on one follower while the leader's controller is silent, as when only that process hangs.
+  // See LeaderSelector. Also true on one follower while the leader's controller is silent, as when only that
+  // process hangs.
   [[nodiscard]] bool is_leader() const override;
   [[nodiscard]] bool has_slow_disk() const override { return sync_monitor_.is_slow(); }
   // Does nothing unless the target is a voter in the quorum.
@@ -113,6 +114,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   void replace_member(const wire::JoinGrant& grant);
   [[nodiscard]] std::string make_initial_cluster() const;
   // These are in supervisor_recovery.cc, with handle_control_request().
+  [[nodiscard]] Result<> check_no_relayed_quorum(const StartEvidence& evidence) const;
   void force_recovery(const StartEvidence& evidence);
   void advance_map_search(const StartEvidence& evidence);
   void extract_map();

@@ -57,7 +57,8 @@ wire::ControlReply EtcdSupervisor::handle_control_request(const wire::ControlReq
     for (const auto& [id, status] : evidence.present) confirmed_attempts_.push_back(status.attempt_id());
     confirmation_expires_at_ = runtime_.now() + kConfirmationValidity;
   } else if (request.action() == wire::ControlRequest::ACTION_RECOVER &&
-             is_approved(check_forced_recovery(evidence))) {
+             is_approved(check_forced_recovery(evidence).and_then(
+                 [&] { return check_no_relayed_quorum(evidence); }))) {
     force_recovery(evidence);
   } else if (request.action() == wire::ControlRequest::ACTION_REPLACE &&
              is_approved(check_replacement(evidence))) {
@@ -67,6 +68,14 @@ wire::ControlReply EtcdSupervisor::handle_control_request(const wire::ControlReq
   reply.set_is_searching_map(map_search_.has_value());
   reply.set_recovery_failure(recovery_failure_);
   return reply;
+}
+
+// While the quorum is pinned, a witness without a vote may be the only one that hears both sites.
+Result<> EtcdSupervisor::check_no_relayed_quorum(const StartEvidence& evidence) const {
+  if (!has_serving_quorum(collector_.add_relayed_statuses(runtime_.now(), evidence))) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "a witness hears a live quorum, so the unreachable controllers are only cut off; restore the network");
 }
 
 void EtcdSupervisor::force_recovery(const StartEvidence& evidence) {
@@ -90,9 +99,7 @@ void EtcdSupervisor::advance_map_search(const StartEvidence& evidence) {
   };
   MapSearch& search = *map_search_;
   const Time now = runtime_.now();
-  if (!is_superseded(evidence) &&
-      std::ranges::any_of(evidence.present, [](const auto& entry) { return entry.second.has_quorum(); }))
-    return abandon_search("a quorum has returned");
+  if (!check_no_relayed_quorum(evidence)) return abandon_search("a quorum has returned");
   if (now >= search.deadline)
     return abandon_search(fmt::format("no map was read in {} s", kMapSearchTimeout / 1s));
   if (now < search.next_step_at) return;
