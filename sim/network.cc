@@ -181,6 +181,8 @@ void Network::send(Packet packet) {
   world_.add_to_digest(uint64_t{packet.sender} << 40 | uint64_t{packet.receiver} << 16 |
                        packet.message.kind_case());
   for (const Observer& observer : observers_) observer(packet.sender, packet.receiver, packet.message);
+  if (packet.sender != packet.receiver && packet.message.ByteSizeLong() > options_.max_message_bytes)
+    return trace_packet("dropped oversized", packet);
   route(std::move(packet));
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/transport.h"
+#include "net/frame_decoder.h"
 #include "sim/machine.h"
 
 namespace twinstore::sim {
@@ -19,6 +20,8 @@ struct NetworkOptions {
   int64_t link_bytes_per_second = 25'000'000;
   // Data beyond this much of the queue waits at its senders, as with TCP, so control messages overtake it.
   Duration link_buffer = Duration::max();
+  // A longer message to another process is dropped, as by the real transport.
+  size_t max_message_bytes = kMaxFrameBytes;
 };
 
 // A fault of the messages from any of `sources` to any of `targets`.

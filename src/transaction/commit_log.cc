@@ -252,14 +252,28 @@ void CommitLog::answer_barrier(NodeId sender, const wire::BarrierRequest& reques
   const auto is_requested = [&](VolumeId volume) {
     return std::ranges::binary_search(request.volumes(), volume);
   };
+  std::map<VolumeId, std::vector<wire::Commit>> commits;
   for (const Delivery& delivery : deliveries_) {
     if (std::ranges::none_of(delivery.parts, is_requested, &DeliveredPart::volume)) continue;
     const CommittedRecord committed = read_record(delivery);
     for (const DeliveredPart& part : delivery.parts) {
       if (!is_requested(part.volume)) continue;
-      reply.add_volumes(part.volume);
-      *reply.add_commits() =
-          committed.make_commit(node_.map, id_, *find_record_part(node_.map, committed.record, part.volume));
+      commits[part.volume].push_back(
+          committed.make_commit(node_.map, id_, *find_record_part(node_.map, committed.record, part.volume)));
+    }
+  }
+  // One volume's parts always fit. Several may not, because a split gives each part to both volumes.
+  size_t reply_bytes = 0;
+  for (auto& [volume, volume_commits] : commits) {
+    for (const wire::Commit& commit : volume_commits) reply_bytes += commit.ByteSizeLong();
+    if (request.accepts_omissions() && !reply.commits().empty() &&
+        reply_bytes > node_.commit_limits.counter.log_bytes) {
+      reply.add_omitted_volumes(volume);
+      continue;
+    }
+    for (wire::Commit& commit : volume_commits) {
+      reply.add_volumes(volume);
+      *reply.add_commits() = std::move(commit);
     }
   }
   node_.in_flight.send_once(reply_id, Lane::kData, std::move(message));

@@ -27,6 +27,7 @@ void TakeoverBarrier::send_request(uint64_t call_id, const Round& round, VolumeI
   wire::BarrierRequest& request = *message.mutable_barrier_request();
   request.set_log(log);
   request.set_call_id(call_id);
+  request.set_accepts_omissions(true);
   for (const auto& [volume, takeover] : round.volumes) request.add_volumes(volume);
   call.send(context_, log, std::move(message));
 }
@@ -40,6 +41,14 @@ void TakeoverBarrier::handle_reply(wire::BarrierReply& reply) {
   for (int index = 0; index < reply.commits_size(); ++index) {
     if (const auto takeover = round.volumes.find(reply.volumes(index)); takeover != round.volumes.end())
       takeover->second.commits.push_back(std::move(*reply.mutable_commits(index)));
+  }
+  for (const VolumeId volume : reply.omitted_volumes()) {
+    auto takeover = round.volumes.extract(volume);
+    if (!takeover) continue;
+    TWINSTORE_PROBE("takeover.repeat_omitted_volume");
+    takeover.mapped().commits.clear();
+    // An entry that is there already is of a later tenure.
+    next_round_.volumes.insert(std::move(takeover));
   }
   finish_takeovers(round);
 }
