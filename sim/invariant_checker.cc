@@ -349,7 +349,10 @@ void InvariantChecker::check_map_update(const wire::MapUpdate& update) {
   }
   const bool has_altered_cell = std::ranges::any_of(disks_, &Disk::has_altered_cell);
   for (const wire::VolumeInfo& volume : update.volumes()) {
-    if (!has_altered_cell && !volume.last_scrub().mismatched_disks().empty())
+    const wire::ScrubResult& scrub = volume.last_scrub();
+    if (!has_altered_cell && scrub.are_all_misforked())
+      world_.report_violation("one history: volume {} has foreign records after its purge", volume.id());
+    if (!has_altered_cell && !scrub.mismatched_disks().empty())
       world_.report_violation("one history: a scrub found that the copies of volume {} differ", volume.id());
   }
   for (const wire::VolumeInfo& volume : update.volumes()) {

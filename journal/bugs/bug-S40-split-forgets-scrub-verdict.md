@@ -11,5 +11,4 @@ A split in between left the result with the parent. The child's copy on the same
 
 **Tests.** Both cases of `SplitAfterScrubTest` fail without the copied result. Without the inherited verdict, a get returns the altered value.
 
-**Remains.** As for any volume, an unrecorded result is dropped if the owner changes, and the next scrub finds the difference again.
-A member that gets the split, and then neither the verdict nor a later map, still answers the child's scans: the lease of a compared copy covers only the parent.
+**Remained,** until [WA1](bug-WA1-unrecorded-verdict.md): an owner change dropped an unrecorded result, and the lease of a compared copy covered only the parent.

@@ -123,3 +123,4 @@ A [split](../../docs/growth.md#how-a-volume-splits) gives half of a parent volum
 | S6 | A backup resumes a partition on a new snapshot, in which that partition has other keys. | A later child joins its parent's partition. |
 | S7 | A feed passes the split in the parent's log before it has a position for the child, and skips the child's earlier changes. | A copy answers only a reader that has the same splits. The child's position starts at the parent's, and its earlier entries come from the parent's log. |
 | S8 | An uncommitted entry survives in the parent and not in the child, so a transaction is half applied. | A volume splits only while a commit log holds each transaction of its uncommitted entries. So one that is to be split takes no direct commit, and waits for the end of its load. |
+| S9 | Damage to a disk's log takes the parent's lineage back to before the split. The disk deletes its child, and forks the purged parent. | A copy's header holds the lineage of its cells. A disk forks only if every lineage, header and entry that it has of both volumes is from before the split. |

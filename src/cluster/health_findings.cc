@@ -529,6 +529,13 @@ void add_split_finding(const ClusterMap& map, v1::GetStatusResponse& status) {
                      return keyspace.split_count() > 0 &&
                             std::ranges::any_of(map.list_keyspace_volumes(keyspace), is_unfinished);
                    }));
+  std::vector<std::string> misforked;
+  for (const auto& [id, volume] : map.get_volumes()) {
+    if (volume.last_scrub().are_all_misforked()) misforked.push_back(std::to_string(id));
+  }
+  add_name_finding(status, "VOLUMES_MISFORKED", v1::HEALTH_OK,
+                   "Volumes that lack records, because release 0.3.0 forked all their copies wrongly",
+                   "Restore the missing records from a backup, as the runbook describes.", misforked);
 }
 
 }  // namespace

@@ -12,13 +12,22 @@ inline bool is_mismatched(const wire::VolumeInfo& volume, DiskId disk) {
   return std::ranges::count(volume.last_scrub().mismatched_disks(), disk) > 0;
 }
 
+inline bool is_outvoted_by(const wire::ScrubResult& scrub, DiskId disk) {
+  // A result without a majority marks at least two disks.
+  return std::ranges::count(scrub.mismatched_disks(), disk) > 0 &&
+         (scrub.has_majority() || scrub.mismatched_disks_size() == 1);
+}
+
 // Whether it is marked because it differs from a majority. Its cells are then neither served nor copied; its
 // log entries, which the owner wrote, stay valid. A later salvage replaces every copy, and ends the verdict.
 inline bool is_outvoted(const wire::VolumeInfo& volume, DiskId disk) {
-  const wire::ScrubResult& scrub = volume.last_scrub();
-  // A result without a majority marks at least two disks.
-  return is_mismatched(volume, disk) && (scrub.has_majority() || scrub.mismatched_disks_size() == 1) &&
-         scrub.epoch() > volume.salvage_epoch();
+  return is_outvoted_by(volume.last_scrub(), disk) && volume.last_scrub().epoch() > volume.salvage_epoch();
+}
+
+// Whether it is outvoted for having another volume's records. That proves it wrong, so it is rebuilt in
+// place.
+inline bool is_misforked(const wire::VolumeInfo& volume, DiskId disk) {
+  return std::ranges::count(volume.last_scrub().misforked_disks(), disk) > 0 && is_outvoted(volume, disk);
 }
 
 // Whether `member` is in sync, and may own the volume or be copied.

@@ -248,6 +248,9 @@ void add_volume_events(const ClusterView& view, const wire::VolumeInfo& before, 
   if (!is_same_scrub(before.last_scrub(), after.last_scrub()) &&
       !after.last_scrub().mismatched_disks().empty())
     events.add_name("REPLICA_MISMATCH", "Volumes whose copies differ", name);
+  if (after.last_scrub().are_all_misforked() && !before.last_scrub().are_all_misforked())
+    events.add_name("VOLUMES_MISFORKED", "Volumes that lack records, because all copies were forked wrongly",
+                    name);
   if (after.size() == wire::VOLUME_SIZE_FULL && before.size() != after.size())
     events.add_name("VOLUMES_FULL", "Volumes that are too large to take more data", name);
   if (config.epoch() != before.config().epoch() && config.owner_since_epoch() == config.epoch()) {

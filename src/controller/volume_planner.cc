@@ -82,6 +82,18 @@ void demote_outvoted_copies(const PlanContext& context, const wire::VolumeInfo& 
   }
 }
 
+// A misforked member starts over as a new copy. Its node keeps the cells until a snapshot has replaced them.
+void restart_misforked_copies(const wire::VolumeInfo& volume, CopyList& copies) {
+  for (Copy& copy : copies) {
+    const wire::Member* member = find_member(volume.config(), copy.disk);
+    if (!is_misforked(volume, copy.disk) || member == nullptr || !member->is_in_sync() ||
+        member->copy_start_epoch() > volume.last_scrub().epoch())
+      continue;
+    copy.is_in_sync = false;
+    copy.last_full_epoch = copy.copy_start_epoch = 0;
+  }
+}
+
 // Whether the node of `member` can answer a recovery of `log` from memory, although the disk cannot (L18).
 bool is_log_in_memory(const PlanContext& context, VolumeId log, const wire::Member& member) {
   const DiskView& view = context.view.disks[member.disk()];
@@ -323,6 +335,7 @@ void record_former_copies(const PlanContext& context, const wire::VolumeInfo& vo
 void reconfigure(PlanContext& context, RowEditor& row, const wire::VolumeReport* report) {
   const wire::VolumeInfo& volume = row.get();
   CopyList copies = list_copies(context, volume, report);
+  restart_misforked_copies(volume, copies);
   demote_outvoted_copies(context, volume, copies);
   DiskCondition best_condition = DiskCondition::kDown;
   Epoch best_full_epoch = 0;

@@ -2,7 +2,6 @@
 
 #include "cluster/outvoted_copy.h"
 #include "replication/write_set.h"
-#include "scan/replica_scrubber.h"
 #include "transaction/copy_read_server.h"
 
 namespace twinstore {
@@ -30,13 +29,24 @@ void HostedRecordVolume::apply_map() {
   if (was_outvoted && !is_outvoted_) get_state().get_snapshots().release_closed_snapshots();
   if (is_outvoted_) snapshot_receiver_.cancel_transfer();
   HostedVolume::apply_map();
-  if (!get_replication().is_owner()) is_verdict_pending_ = false;
+  reject_misforked_base();
   if (!get_replication().is_owner() || std::exchange(tenure_, tenure) == tenure) return;
   // The barrier runs while the former owner's leases expire (L13).
   services_.barrier.add_volume(volume, lifetime_.bind([this](std::vector<wire::Commit> commits) {
     unreleased_commits_ = std::move(commits);
     take_over_if_ready();
   }));
+}
+
+void HostedRecordVolume::reject_misforked_base() {
+  const wire::VolumeInfo& row = get_node().map.get_volume(volume_);
+  Replica& replica = get_replication().get_replica();
+  if (!is_misforked(row, get_disk())) return replica.set_base_rejected(false);
+  const std::pair base(row.last_scrub().epoch(), replica.get_cells().get_space().generation);
+  if (misforked_base_.first != base.first) misforked_base_ = base;
+  // An owner that is outvoted runs a salvage, which needs whatever it has.
+  replica.set_base_rejected(misforked_base_ == base && !get_replication().is_in_sync() &&
+                            !get_replication().is_owner());
 }
 
 void HostedRecordVolume::suspend_replication() {
@@ -165,7 +175,7 @@ bool HostedRecordVolume::may_be_outvoted(VolumeId volume) const {
 
 void HostedRecordVolume::handle_scan_read(NodeId sender, const wire::ScanRead& read) {
   const wire::ScrubResult& last_scrub = get_node().map.get_volume(read.volume()).last_scrub();
-  if (read.is_outvoted()) scrub_before_verdict_ = last_scrub;
+  if (read.is_outvoted() && !read.has_unrecorded_scrub()) scrub_before_verdict_ = last_scrub;
   undecided_scrubs_.erase(read.passed_snapshot_id());
   if (read.is_digest()) {
     if (scrub_before_digest_ && !is_same_scrub(*scrub_before_digest_, last_scrub)) undecided_scrubs_.clear();

@@ -5,6 +5,7 @@
 #include "node/hosted_volume.h"
 #include "scan/snapshot_receiver.h"
 #include "scan/snapshot_sender.h"
+#include "scan/unrecorded_scrubs.h"
 #include "transaction/gap_filler.h"
 #include "transaction/read_only_owner.h"
 #include "transaction/takeover_barrier.h"
@@ -15,7 +16,12 @@ namespace twinstore {
 // What the record volumes of one node share.
 struct RecordVolumeServices {
   RecordVolumeServices(const NodeContext& node, HybridClock& clock)
-      : clock(clock), outbox(node), barrier(node, clock), dead_logs(node), snapshot_leases(node.runtime) {}
+      : clock(clock),
+        outbox(node),
+        barrier(node, clock),
+        dead_logs(node),
+        snapshot_leases(node.runtime),
+        unrecorded_scrubs(node) {}
 
   HybridClock& clock;
   AppliedOutbox outbox;
@@ -23,6 +29,7 @@ struct RecordVolumeServices {
   DeadLogDetector dead_logs;
   SnapshotLeases snapshot_leases;
   ScratchVolumeIds scratch_ids;
+  UnrecordedScrubs unrecorded_scrubs;
 };
 
 // A copy of a keyspace's volume. Its owner serves reads and locks records.
@@ -30,7 +37,9 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
  public:
   HostedRecordVolume(const NodeContext& context, RecordVolumeServices& services, LocalDisk disk,
                      const StoredVolume& stored)
-      : HostedVolume(context, disk, stored, std::make_unique<VolumeState>()), services_(services) {
+      : HostedVolume(context, disk, stored, std::make_unique<VolumeState>()),
+        services_(services),
+        volume_(stored.id) {
     get_state().set_gap_handler(this);
   }
 
@@ -54,18 +63,21 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   void handle_scan_read(NodeId sender, const wire::ScanRead& read);
   void handle_copy_read(NodeId sender, wire::CopyRead& read);
   void handle_snapshot_transfer(const wire::SnapshotTransfer& transfer);
-  // While set, a scrub has outvoted this owner's copy, and the map does not have the result yet.
-  void set_verdict_pending(bool is_pending) { is_verdict_pending_ = is_pending; }
-  // For a copy that was just forked from `parent`: takes over the verdicts that the map does not have yet.
+  // For a copy that was just forked from `parent`: takes over its part in the scrubs that the map lacks.
   void inherit_verdicts(const HostedRecordVolume& parent) {
-    is_verdict_pending_ = parent.is_verdict_pending_;
     scrub_before_verdict_ = parent.scrub_before_verdict_;
+    scrub_before_digest_ = parent.scrub_before_digest_;
+    undecided_scrubs_ = parent.undecided_scrubs_;
   }
 
  private:
-  [[nodiscard]] bool is_suspended() const { return is_outvoted_ || is_verdict_pending_; }
+  [[nodiscard]] bool is_suspended() const {
+    return is_outvoted_ || services_.unrecorded_scrubs.is_outvoted(volume_, get_disk());
+  }
   // Whether a scrub result that this node's map lacks may have outvoted this copy.
   [[nodiscard]] bool may_be_outvoted(VolumeId volume) const;
+  // Makes a misforked copy fetch a snapshot, once the controller has made it a syncing member.
+  void reject_misforked_base();
   void handle_ownership(Mirror* mirror) override;
   bool try_handle_message(NodeId sender, wire::PeerMessage& message) override;
   void take_over_if_ready();
@@ -76,6 +88,7 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   [[nodiscard]] VolumeState& get_state() const { return static_cast<VolumeState&>(get_state_machine()); }
 
   RecordVolumeServices& services_;
+  const VolumeId volume_;
   SnapshotSender snapshot_sender_{get_node(), get_replication().get_replica(), get_state().get_snapshots(),
                                   services_.snapshot_leases};
   SnapshotReceiver snapshot_receiver_{get_node(), get_replication().get_replica(),
@@ -93,9 +106,10 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   std::unique_ptr<ReadOnlyOwner> read_only_owner_;
   // According to the map.
   bool is_outvoted_ = false;
-  bool is_verdict_pending_ = false;
-  // The map's scrub result when the owner said that this copy is outvoted. It serves no scan until the map
-  // has a later result.
+  // The epoch of the scrub that found this copy misforked, and the generation of its cells then.
+  std::pair<Epoch, uint32_t> misforked_base_;
+  // The map's scrub result when an owner of release 0.3.0 said that this copy is outvoted. It serves no scan
+  // until the map has a later result.
   std::optional<wire::ScrubResult> scrub_before_verdict_;
   // The map's scrub result when this copy last sent a digest.
   std::optional<wire::ScrubResult> scrub_before_digest_;

@@ -53,11 +53,8 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServ
       reads_(context_),
       commits_(context_, clock_, reads_, std::bind_front(&VolumeHost::find_coordinator, &volumes_)),
       scans_(context_, clock_, elapsed_clock_, reads_.get_copy_reader()),
-      scrubber_(context_, settings_.get_settings().scrub_interval,
-                [this](VolumeId volume, bool is_result_pending) {
-                  if (HostedVolume* owner = volumes_.find_owner(volume))
-                    static_cast<HostedRecordVolume*>(owner)->set_verdict_pending(is_result_pending);
-                }),
+      scrubber_(context_, settings_.get_settings().scrub_interval, volumes_.get_unrecorded_scrubs(),
+                std::bind_front(&VolumeHost::find_owner_context, &volumes_)),
       statistics_(
           context_, load_, admission_, pacer_, service_, disks_, requests_, [this] { return make_report(); },
           options_.get_certificate_expiry),

@@ -191,6 +191,7 @@ bool VolumeHost::try_delete_copy(VolumeId volume, DiskId disk) {
 
 bool VolumeHost::apply_map(const wire::MapUpdate& update) {
   bool has_lost_ownership = false;
+  services_.unrecorded_scrubs.apply_map();
   if (const Revision revision = context_.map.get_splits().get_revision();
       std::exchange(split_revision_, revision) != revision) {
     for (const auto& [log, row] : context_.map.get_commit_logs()) {
@@ -421,6 +422,8 @@ void VolumeHost::handle_fetch(NodeId sender, const wire::Fetch& fetch) {
 }
 
 void VolumeHost::handle_scan_read(NodeId sender, const wire::ScanRead& read) {
+  if (read.has_unrecorded_scrub())
+    services_.unrecorded_scrubs.add_result(read.volume(), read.unrecorded_scrub());
   HostedRecordVolume* copy = as_record_volume(read.volume(), find_copy(read.volume(), read.disk()));
   if (copy != nullptr) {
     copy->handle_scan_read(sender, read);

@@ -38,6 +38,7 @@ class VolumeHost final : public DiskSet::Listener {
   [[nodiscard]] Timestamp compute_required_timestamp_floor();
   // Null unless this node serves the volume, or reads before its takeover.
   OwnerContext* find_owner_context(VolumeId volume);
+  UnrecordedScrubs& get_unrecorded_scrubs() { return services_.unrecorded_scrubs; }
 
   // These return null if there is none.
   HostedVolume* find_copy(VolumeId volume, DiskId disk);

@@ -55,7 +55,16 @@ LogPosition Replica::get_last() const {
   return {get_epoch_at(lineage_, index), index};
 }
 
-bool Replica::is_base_usable() const { return get_epoch_at(lineage_, applied_.index) == applied_.epoch; }
+bool Replica::is_base_usable() const {
+  return !is_base_rejected_ && get_epoch_at(lineage_, applied_.index) == applied_.epoch;
+}
+
+void Replica::set_base_rejected(bool is_rejected) {
+  if (std::exchange(is_base_rejected_, is_rejected) || !is_rejected) return;
+  unapplied_.clear();
+  unapplied_bytes_ = 0;
+  stop_trimming();
+}
 
 bool Replica::is_base_diverged() const {
   // A base before the lineage's first row is unusable too, but precedes all of its entries.
@@ -338,6 +347,7 @@ void Replica::discard_staging() {
 void Replica::finish_staging() {
   const wire::Checkpoint& checkpoint = header_.staging().checkpoint();
   applied_ = {checkpoint.epoch(), checkpoint.index()};
+  is_base_rejected_ = false;
   checkpoint_index_ = applied_.index;
   state_machine_.restore(checkpoint.state());
   unapplied_.clear();

@@ -34,6 +34,8 @@ class Replica {
 
   // Whether the base belongs to the adopted history. If not, only a snapshot completes the copy.
   [[nodiscard]] bool is_base_usable() const;
+  // While set, the base is unusable whatever its position. It is kept until a snapshot replaces it.
+  void set_base_rejected(bool is_rejected);
   // Whether the copy durably holds the whole history through its last entry.
   [[nodiscard]] bool is_complete() const;
   // Whether fetched or salvaged data is still being made durable.
@@ -128,6 +130,7 @@ class Replica {
   wire::Lineage lineage_;
 
   LogPosition applied_;
+  bool is_base_rejected_ = false;
   LogIndex commit_index_ = 0;
   LogIndex last_synced_index_ = 0;
   std::deque<LogEntry> unapplied_;

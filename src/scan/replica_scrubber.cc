@@ -1,10 +1,14 @@
 #include "scan/replica_scrubber.h"
 
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <array>
 
 #include "cluster/outvoted_copy.h"
 #include "common/check.h"
+#include "transaction/foreign_cell_purger.h"
 
 namespace twinstore {
 namespace {
@@ -19,6 +23,8 @@ constexpr Duration kResendTimeout = 2s;
 constexpr Duration kProgressTimeout = 30s;
 static_assert(kLeaseRenewalInterval < kInitialSnapshotLease / 2);
 constexpr Duration kMaxRetryDelay = 10min;
+// A rolling upgrade interrupts fork checks, and its older nodes do not answer them.
+constexpr Duration kForkCheckRetryDelay = 20s;
 
 uint64_t get_wall_seconds(const Runtime& runtime) { return runtime.get_wall_micros() / 1'000'000; }
 
@@ -56,8 +62,29 @@ void retain_verdicts(const wire::VolumeInfo& volume, wire::ScrubResult& result) 
     const bool is_decided = result.has_majority() && is_rebuilt(volume, disk);
     if (!is_decided && std::ranges::count(result.mismatched_disks(), disk) == 0)
       result.add_mismatched_disks(disk);
+    if (!is_decided && is_misforked(volume, disk) && std::ranges::count(result.misforked_disks(), disk) == 0)
+      result.add_misforked_disks(disk);
   }
   result.set_has_majority(true);
+}
+
+// Whether `volume` is a split's child with a member that no fork check has covered, or whose disk was damaged
+// since.
+bool needs_fork_check(const ClusterMap& map, const wire::VolumeInfo& volume) {
+  const wire::ScrubResult& last = volume.last_scrub();
+  const auto is_unchecked = [&](const wire::Member& member) {
+    return last.fork_check_revision() == 0 ||
+           (member.is_in_sync() &&
+            (map.get_disk(member.disk()).trusted_since_revision() > last.fork_check_revision() ||
+             std::ranges::count(last.absent_disks(), member.disk()) > 0));
+  };
+  return volume.has_origin() && std::ranges::any_of(volume.config().members(), is_unchecked);
+}
+
+// A comparison without the stale copies could clear the finding, or lose the majority.
+bool is_deferred(const ClusterMap& map, const wire::VolumeInfo& volume) {
+  return !volume.last_scrub().mismatched_disks().empty() && has_absent_copy(map, volume) &&
+         !has_rebuilt_copy(volume);
 }
 
 }  // namespace
@@ -72,19 +99,17 @@ ReplicaScrubber::Scrub::Scrub(const NodeContext& context, const wire::VolumeInfo
   }
 }
 
-ReplicaScrubber::ReplicaScrubber(const NodeContext& context, Duration interval,
-                                 OutvotedOwnerListener listener)
+ReplicaScrubber::ReplicaScrubber(const NodeContext& context, Duration interval, UnrecordedScrubs& results,
+                                 OwnerFinder find_owner)
     : context_(context),
       interval_(interval),
-      listener_(std::move(listener)),
+      results_(results),
+      find_owner_(std::move(find_owner)),
       start_seconds_(get_wall_seconds(context.runtime)) {}
 
 // Each volume has a fixed offset in the interval, which spreads the work and survives a change of owner.
 bool ReplicaScrubber::is_due(const wire::VolumeInfo& volume) const {
   const wire::ScrubResult& last = volume.last_scrub();
-  // A comparison without the stale copies could clear the finding, or lose the majority.
-  if (!last.mismatched_disks().empty() && has_absent_copy(context_.map, volume) && !has_rebuilt_copy(volume))
-    return false;
   // The differing copy may have been replaced.
   if (!last.mismatched_disks().empty() && last.epoch() != volume.config().epoch()) return true;
   const uint64_t period = std::max<int64_t>(1, interval_ / 1s);
@@ -96,6 +121,12 @@ bool ReplicaScrubber::is_due(const wire::VolumeInfo& volume) const {
   return cycle > last_cycle || cycle + 1 < last_cycle;
 }
 
+bool ReplicaScrubber::can_check_fork(const wire::VolumeInfo& volume) const {
+  const OwnerContext* owner = volume.has_origin() ? find_owner_(volume.id()) : nullptr;
+  return owner != nullptr &&
+         is_purge_finished(owner->state.get_purge_progress(), context_.map.get_key_share(volume.id()));
+}
+
 void ReplicaScrubber::start_next_scrub() {
   const Time now = context_.runtime.now();
   std::erase_if(retry_times_, [&](const auto& entry) { return entry.second <= now; });
@@ -103,7 +134,8 @@ void ReplicaScrubber::start_next_scrub() {
   for (const auto& [id, volume] : context_.map.get_volumes()) {
     const wire::VolumeConfig& config = volume.config();
     if (context_.map.find_owner_node(id) != context_.node || retry_times_.contains(id) ||
-        unrecorded_results_.contains(id) || !is_due(volume)) {
+        results_.has_result(id) || is_deferred(context_.map, volume) ||
+        !(is_due(volume) || (needs_fork_check(context_.map, volume) && can_check_fork(volume)))) {
       continue;
     }
     const bool may_skip_log_only = has_rebuilt_copy(volume);
@@ -118,6 +150,8 @@ void ReplicaScrubber::start_next_scrub() {
   }
   if (oldest != nullptr) {
     scrub_.emplace(context_, *oldest);
+    scrub_->checks_fork = can_check_fork(*oldest);
+    scrub_->is_due = is_due(*oldest);
   } else {
     next_search_time_ = now + kSearchInterval;
   }
@@ -125,15 +159,17 @@ void ReplicaScrubber::start_next_scrub() {
 
 void ReplicaScrubber::tick() {
   const Time now = context_.runtime.now();
-  copy_mismatches_to_children();
-  send_verdicts();
+  results_.send_verdicts();
   if (!scrub_) {
     if (now >= next_search_time_) start_next_scrub();
     return;
   }
   if (!advance_scrub()) {
     TWINSTORE_PROBE("scrub.abandon");
-    retry_times_[scrub_->volume] = now + std::min(interval_ / 10, kMaxRetryDelay);
+    retry_times_[scrub_->volume] =
+        now + std::min(interval_ / 10, scrub_->is_due ? kMaxRetryDelay : kForkCheckRetryDelay);
+  } else if (!scrub_->checks_fork && !scrub_->is_due) {
+    retry_times_[scrub_->volume] = now + kForkCheckRetryDelay;
   } else if (std::ranges::all_of(scrub_->copies,
                                  [](const auto& entry) { return entry.second.next_key.empty(); })) {
     record_result();
@@ -146,11 +182,15 @@ void ReplicaScrubber::tick() {
 
 bool ReplicaScrubber::advance_scrub() {
   const Time now = context_.runtime.now();
-  if (context_.map.get_volume(scrub_->volume).config().epoch() != scrub_->epoch) return false;
+  if (context_.map.get_volume(scrub_->volume).config().epoch() != scrub_->epoch ||
+      results_.has_result(scrub_->volume))
+    return false;
   scrub_->opener.tick();
   const Result<bool> is_open = scrub_->opener.get_progress();
   if (!is_open) return false;
   if (*is_open && now >= scrub_->lease_renewal_time) {
+    if (scrub_->lease_renewal_time == Time{})
+      spdlog::info("comparing the copies of volume {}", scrub_->volume);
     scrub_->lease_renewal_time = now + kLeaseRenewalInterval;
     send_leases(kInitialSnapshotLease);
   }
@@ -180,6 +220,7 @@ void ReplicaScrubber::request_page(DiskId disk, Copy& copy) {
   read.set_max_bytes(kPageBytes);
   read.set_priority(static_cast<uint32_t>(WorkClass::kScrub));
   read.set_is_digest(true);
+  if (scrub_->checks_fork) *read.mutable_checked_share() = context_.map.get_key_share(scrub_->volume);
   context_.send_to_disk(disk, Lane::kData, std::move(message));
 }
 
@@ -188,8 +229,7 @@ void ReplicaScrubber::handle_step_reply(const wire::SnapshotStepReply& reply) {
 }
 
 void ReplicaScrubber::handle_read_reply(const wire::ScanReadReply& reply) {
-  std::erase_if(unconfirmed_verdicts_,
-                [&](const Verdict& verdict) { return verdict.call_id == reply.call_id(); });
+  results_.handle_reply(reply);
   if (!scrub_ || reply.call_id() == 0) return;
   const Time now = context_.runtime.now();
   for (auto& [disk, copy] : scrub_->copies) {
@@ -199,8 +239,10 @@ void ReplicaScrubber::handle_read_reply(const wire::ScanReadReply& reply) {
       copy.send_time = now + 5 * kTickInterval;
       return;
     }
+    scrub_->checks_fork &= reply.has_has_foreign_record();
     copy = {.next_key = reply.next_key(),
             .digest = copy.digest + reply.digest(),
+            .has_foreign_record = copy.has_foreign_record || reply.has_foreign_record(),
             .send_time = now + Duration(1s) * static_cast<int64_t>(reply.digested_bytes()) /
                                    static_cast<int64_t>(kBytesPerSecond),
             .progress_time = now};
@@ -216,116 +258,54 @@ void ReplicaScrubber::send_leases(Duration duration) {
   for (const auto& [disk, copy] : scrub_->copies) context_.send_to_disk(disk, Lane::kData, message);
 }
 
+std::vector<DiskId> ReplicaScrubber::select_voters(wire::ScrubResult& result) const {
+  const wire::VolumeInfo& volume = context_.map.get_volume(scrub_->volume);
+  std::vector<DiskId> voters;
+  std::vector<DiskId> misforked;
+  for (const auto& [disk, copy] : scrub_->copies)
+    (scrub_->checks_fork && copy.has_foreign_record ? misforked : voters).push_back(disk);
+  if (voters.empty()) {
+    // A salvage may have skipped entries of the purge.
+    result.set_are_all_misforked(volume.salvage_epoch() < volume.origin().epoch());
+    std::swap(voters, misforked);
+  }
+  result.mutable_misforked_disks()->Assign(misforked.begin(), misforked.end());
+  // Together with a copy that was made from it before the verdict, an outvoted copy could cancel the
+  // majority. But misforked copies may have been the majority that outvoted all others.
+  const auto is_outvoted_disk = [&](DiskId disk) { return is_outvoted(volume, disk); };
+  if (misforked.empty() || !std::ranges::all_of(voters, is_outvoted_disk))
+    std::erase_if(voters, is_outvoted_disk);
+  return voters;
+}
+
 void ReplicaScrubber::record_result() {
   TWINSTORE_PROBE("scrub.finish");
-  std::map<uint64_t, size_t> digest_counts;
   const wire::VolumeInfo& volume = context_.map.get_volume(scrub_->volume);
-  size_t vote_count = 0;
-  for (const auto& [disk, copy] : scrub_->copies) {
-    // Together with a copy that was made from it before the verdict, it could cancel the majority.
-    if (is_outvoted(volume, disk)) continue;
-    ++digest_counts[copy.digest];
-    ++vote_count;
-  }
-  wire::ScrubResult& result = unrecorded_results_[scrub_->volume];
+  wire::UnrecordedScrub scrub;
+  *scrub.mutable_previous() = volume.last_scrub();
+  wire::ScrubResult& result = *scrub.mutable_result();
   result.set_time_seconds(get_wall_seconds(context_.runtime));
   result.set_epoch(scrub_->epoch);
+  if (scrub_->checks_fork) result.set_fork_check_revision(volume.config().revision());
+  for (const DiskId disk : get_copy_disks(volume)) {
+    if (!scrub_->copies.contains(disk)) result.add_absent_disks(disk);
+  }
+  const std::vector<DiskId> voters = select_voters(result);
+  std::map<uint64_t, size_t> digest_counts;
+  for (const DiskId disk : voters) ++digest_counts[scrub_->copies.at(disk).digest];
   for (const auto& [disk, copy] : scrub_->copies) {
-    if (2 * digest_counts[copy.digest] > vote_count) {
+    if (2 * digest_counts[copy.digest] > voters.size()) {
       result.set_has_majority(true);
     } else {
       result.add_mismatched_disks(disk);
     }
   }
   if (has_rebuilt_copy(volume) && has_absent_copy(context_.map, volume)) retain_verdicts(volume, result);
-  if (!result.has_majority()) return;
-  for (const auto& [disk, copy] : scrub_->copies) {
-    const bool has_passed = std::ranges::count(result.mismatched_disks(), disk) == 0;
-    add_verdict(volume, disk, has_passed ? scrub_->snapshot : 0);
+  if (!result.mismatched_disks().empty()) {
+    spdlog::error("the copies of volume {} differ on disks {}", scrub_->volume,
+                  fmt::join(result.mismatched_disks(), ", "));
   }
-}
-
-void ReplicaScrubber::add_verdict(const wire::VolumeInfo& volume, DiskId disk, SnapshotId passed_snapshot) {
-  if (passed_snapshot == 0 && disk == volume.config().owner()) return listener_(volume.id(), true);
-  unconfirmed_verdicts_.push_back({.volume = volume.id(),
-                                   .disk = disk,
-                                   .call_id = context_.runtime.generate_random() | 1,
-                                   .send_time = context_.runtime.now(),
-                                   .expiry = context_.runtime.now() + kVerdictTimeout,
-                                   .passed_snapshot = passed_snapshot});
-}
-
-// A child has a greater id than its parent, so the loop reaches the results that it adds.
-void ReplicaScrubber::copy_mismatches_to_children() {
-  const ClusterMap& map = context_.map;
-  for (const auto& [parent, result] : unrecorded_results_) {
-    if (result.mismatched_disks().empty()) continue;
-    for (const VolumeId id : map.get_splits().get_children(parent)) {
-      const wire::VolumeInfo* child = map.find_volume(id);
-      if (child == nullptr || child->origin().epoch() <= result.epoch() ||
-          child->last_scrub().epoch() > result.epoch() || is_same_scrub(child->last_scrub(), result) ||
-          map.find_owner_node(id) != context_.node || !unrecorded_results_.try_emplace(id, result).second)
-        continue;
-      if (!result.has_majority()) continue;
-      for (const DiskId disk : result.mismatched_disks()) add_verdict(*child, disk, 0);
-    }
-  }
-}
-
-void ReplicaScrubber::send_verdicts() {
-  const Time now = context_.runtime.now();
-  std::erase_if(unconfirmed_verdicts_,
-                [&](const Verdict& verdict) { return !unrecorded_results_.contains(verdict.volume); });
-  for (Verdict& verdict : unconfirmed_verdicts_) {
-    if (now < verdict.send_time) continue;
-    verdict.send_time = now + kResendTimeout;
-    wire::PeerMessage message;
-    // The next scrub result that the copy's node applies is then this one or a later one.
-    message.set_required_revision(context_.map.get_revision());
-    wire::ScanRead& read = *message.mutable_scan_read();
-    read.set_volume(verdict.volume);
-    read.set_disk(verdict.disk);
-    read.set_call_id(verdict.call_id);
-    read.set_is_outvoted(verdict.passed_snapshot == 0);
-    read.set_passed_snapshot_id(verdict.passed_snapshot);
-    context_.send_to_disk(verdict.disk, Lane::kData, std::move(message));
-  }
-}
-
-void ReplicaScrubber::fill_heartbeat(wire::Heartbeat& heartbeat) const {
-  for (const Verdict& verdict : unconfirmed_verdicts_) {
-    if (verdict.passed_snapshot == 0)
-      heartbeat.add_outvoted_nodes(context_.map.get_disk(verdict.disk).node());
-  }
-}
-
-void ReplicaScrubber::fill_report(wire::NodeReport& report) {
-  const ClusterMap& map = context_.map;
-  copy_mismatches_to_children();
-  std::erase_if(unrecorded_results_, [&](const auto& entry) {
-    const auto& [volume, result] = entry;
-    // A new owner finds the volume still due.
-    const bool is_obsolete = map.find_owner_node(volume) != context_.node ||
-                             is_same_scrub(result, map.get_volume(volume).last_scrub());
-    if (is_obsolete) listener_(volume, false);
-    return is_obsolete;
-  });
-  for (const auto& [id, result] : unrecorded_results_) {
-    // An unreachable copy must not hide the finding.
-    const auto is_awaited = [this, volume = id](const Verdict& verdict) {
-      return verdict.volume == volume && verdict.passed_snapshot == 0 &&
-             context_.runtime.now() < verdict.expiry;
-    };
-    if (std::ranges::any_of(unconfirmed_verdicts_, is_awaited)) continue;
-    const auto existing = std::ranges::find(*report.mutable_volumes(), id, &wire::VolumeReport::id);
-    const bool is_new = existing == report.mutable_volumes()->end();
-    wire::VolumeReport& volume = is_new ? *report.add_volumes() : *existing;
-    if (is_new) {
-      volume.set_id(id);
-      volume.set_epoch(map.get_volume(id).config().epoch());
-    }
-    *volume.mutable_scrub() = result;
-  }
+  results_.add_result(scrub_->volume, scrub, scrub_->snapshot);
 }
 
 }  // namespace twinstore

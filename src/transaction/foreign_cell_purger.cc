@@ -13,8 +13,7 @@ constexpr size_t kPageBytes = size_t{4} << 20;
 }  // namespace
 
 bool ForeignCellPurger::has_foreign_cells() const {
-  const wire::ForeignCellPurge::Progress& progress = owner_.state.get_purge_progress();
-  return progress.split_count() < share_.split_count() || !progress.next_key().empty();
+  return !is_purge_finished(owner_.state.get_purge_progress(), share_);
 }
 
 void ForeignCellPurger::tick() {

@@ -4,6 +4,10 @@
 
 namespace twinstore {
 
+inline bool is_purge_finished(const wire::ForeignCellPurge::Progress& progress, const wire::KeyShare& share) {
+  return progress.split_count() >= share.split_count() && progress.next_key().empty();
+}
+
 // An open owner's deletion of the records that splits have given to other volumes. It goes through the log,
 // one page at a time, so all copies stay identical and any successor continues it. Foreign outcomes expire.
 class ForeignCellPurger {

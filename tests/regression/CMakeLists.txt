@@ -3,6 +3,8 @@ set(full_directory_blocks_follower_options blocks inodes)
 
 set(mixed_load_fills_disks_options seed-1)
 
+set(outvoted_copy_answers_options cut-off owner-change)
+
 set(lost_object_changes_undo_scope_options chunk selected-segment first-segment)
 
 file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.py)

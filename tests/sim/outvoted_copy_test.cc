@@ -139,6 +139,56 @@ TEST_F(OutvotedMemberTest, AnswersNoScanIfNeitherTheVerdictNorTheMapReachesIt) {
   EXPECT_EQ(scan_page().value().records(0).value().text(), "right");
 }
 
+// The map never gets the result from the owner that found it, and no later scrub finishes.
+class UnrecordedVerdictTest : public OutvotedMemberTest {
+ protected:
+  void wait_for_verdict() {
+    const auto has_mismatch = [](const Message& message) {
+      return std::ranges::any_of(message.node_report().volumes(), [](const wire::VolumeReport& volume) {
+        return !volume.scrub().mismatched_disks().empty();
+      });
+    };
+    const auto verdict_count =
+        count_messages([](const Message& message) { return message.scan_read().is_outvoted(); });
+    get_network().add_fault({.sources = {sibling_disk_},
+                             .targets = get_cluster().list_peers(),
+                             .is_symmetric = false,
+                             .selector = has_mismatch,
+                             .loss_probability = 1});
+    ASSERT_TRUE(wait_until([&] { return *verdict_count > 0; }));
+  }
+
+  void hold_digests() {
+    hold_selected_messages([](const Message& message) { return message.scan_read().is_digest(); });
+  }
+};
+
+TEST_F(UnrecordedVerdictTest, OutlastsTheOwnersDeath) {
+  wait_for_verdict();
+  hold_digests();
+  run_for(100ms);
+  cut_power({sibling_disk_});
+  EXPECT_EQ(read_value().text(), "right");
+  EXPECT_TRUE(wait_until([&] { return is_outvoted(get_volume(), altered_disk_); }));
+}
+
+TEST_F(UnrecordedVerdictTest, OutlastsALaterScrubWithoutTheOutvotedCopy) {
+  const FaultId loss = get_network().add_fault(
+      {.sources = {1, 2},
+       .targets = {3, 4},
+       .selector = [](const Message& message) { return message.scan_read().has_unrecorded_scrub(); },
+       .loss_probability = 1});
+  wait_for_verdict();
+  const uint64_t seconds = get_volume().last_scrub().time_seconds();
+  const FaultId fault = cut({1, 2}, get_cluster().list_peers(kSouth));
+  const FaultId isolation = cut({1, 2}, {kFirstControllerId, kFirstControllerId + 1, kWitness});
+  ASSERT_TRUE(wait_until([&] { return get_volume().last_scrub().time_seconds() > seconds; }));
+  ASSERT_TRUE(get_volume().last_scrub().mismatched_disks().empty());
+  hold_digests();
+  for (const FaultId id : {loss, fault, isolation}) get_network().remove_fault(id);
+  EXPECT_TRUE(wait_until([&] { return is_outvoted(get_volume(), altered_disk_); }));
+}
+
 using MatchingCopyTest = ScenarioTest;
 
 TEST_F(MatchingCopyTest, ServesAScanWithoutItsOwnerAfterAScrubThatNoQuorumRecorded) {

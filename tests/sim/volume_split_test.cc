@@ -4,6 +4,7 @@
 #include "cluster/outvoted_copy.h"
 #include "controller/etcd/recovered_map.h"
 #include "controller/feed_retention.h"
+#include "scan/replica_scrubber.h"
 #include "sim/loss_operator.h"
 #include "tests/sim/commit_log_test.h"
 #include "tests/sim/feed_checker.h"
@@ -226,6 +227,31 @@ TEST_F(VolumeSplitTest, S3_LastCopyOfTheChildShowsTheRecord) {
   // The read may fail, since not every log has a copy on that disk.
   if (const Result<v1::Record> record = get_scenario().get(child_key_))
     EXPECT_EQ(record->value().text(), "acknowledged");
+}
+
+// The limits have their real proportion, in KiB instead of MiB.
+class SmallFrameSplitTest : public VolumeSplitTest {
+ protected:
+  void SetUp() override {
+    CommitLimits limits = get_commit_limits();
+    limits.counter.log_bytes = limits.counter.volume_bytes = 48 << 10;
+    start_cluster(
+        {.commit_limits = limits, .scrub_interval = 24h, .network = {.max_message_bytes = 64 << 10}});
+  }
+};
+
+TEST_F(SmallFrameSplitTest, S3_BacklogOfBothVolumesExceedsOneMessage) {
+  drop_messages(Message::kDecision);
+  const std::string text(4000, 'x');
+  const NodeId coordinator = find_coordinator();
+  for (int index = 0; index < 10; ++index)
+    ASSERT_TRUE(
+        commit_at(coordinator, make_put(std::to_string(index), fmt::format("north/{}", index), text)));
+  const auto omission_count = count_messages(
+      [](const Message& message) { return !message.barrier_reply().omitted_volumes().empty(); });
+  ASSERT_TRUE(start_split());
+  for (int index = 0; index < 10; ++index) EXPECT_EQ(read_value(fmt::format("north/{}", index)).text(), text);
+  EXPECT_GT(*omission_count, 0);
 }
 
 TEST_F(VolumeSplitTest, S4_ParentIgnoresRequestsOfAnOutdatedMap) {
@@ -537,6 +563,69 @@ TEST_F(SplitAfterScrubTest, ChildOfAnOutvotedOwnerNeverServesItsCopy) {
   EXPECT_EQ(read_value(child_key_).text(), "right");
   expect_inherited_verdict(owner);
 }
+
+TEST_F(SplitAfterScrubTest, CutOffMemberStopsAnsweringTheChildsScans) {
+  const DiskId member = get_south_member();
+  alter_cell(member);
+  const auto is_verdict = [](const Message& message) { return message.scan_read().is_outvoted(); };
+  const auto verdict_count = count_messages(is_verdict);
+  drop_selected_messages(is_verdict);
+  ASSERT_TRUE(wait_until([&] { return *verdict_count > 0; }));
+  ASSERT_TRUE(start_split());
+  Client& client = get_cluster().add_client(kSouth, {member});
+  v1::ScanRequest request;
+  request.set_prefix(child_key_);
+  request.set_partition_count(1);
+  request.set_page_token(read_page(request, &client).value().partition_tokens(0));
+  request.clear_partition_count();
+  run_for(100ms);
+  isolate(member);
+  // Each request renews the snapshot's lease.
+  const Time end_time = get_scenario().get_world().now() + kComparedCopyLease;
+  for (; get_scenario().get_world().now() < end_time; run_for(1s)) std::ignore = read_page(request, &client);
+  const Result<v1::ScanResponse> page = read_page(request, &client);
+  EXPECT_FALSE(page) << page->records(0).value().text();
+}
+
+// The parameter is the number of the child's four copies that have the parent's records, the owner's first.
+class ForkCheckTest : public VolumeSplitTest, public testing::WithParamInterface<size_t> {
+ protected:
+  void SetUp() override {
+    start_cluster({.nodes_per_site = 2, .groups_per_site = 2, .scrub_interval = 24h * 365});
+    ASSERT_TRUE(put_text("parent", parent_key_) && put_text("child", child_key_));
+    run_for(5s);
+    const std::string cell =
+        get_cluster().get_disk(1).get_visible_cells().find_volume(1)->generations.begin()->second.at(
+            parent_key_);
+    const FaultId digests =
+        drop_selected_messages([](const Message& message) { return message.scan_read().is_digest(); });
+    ASSERT_TRUE(start_split() && wait_for_purges());
+    run_for(5s);
+    for (size_t index = 0; index < GetParam(); ++index)
+      get_cluster().get_disk(1 + ((get_owner(kChild) - 1 + index) % 4)).alter_cell(kChild, parent_key_, cell);
+    // The first check, whose snapshot is older, times out.
+    run_for(35s);
+    get_network().remove_fault(digests);
+  }
+
+  const wire::ScrubResult& get_scrub() { return get_volume(kChild).last_scrub(); }
+};
+
+TEST_P(ForkCheckTest, MisforkedCopiesAreRebuiltOrReported) {
+  ASSERT_TRUE(wait_until([&] { return get_scrub().fork_check_revision() != 0; }));
+  EXPECT_EQ(get_scrub().are_all_misforked(), GetParam() == 4);
+  EXPECT_EQ(get_scrub().misforked_disks_size(), GetParam() % 4);
+  ASSERT_TRUE(wait_until([&] { return get_scrub().mismatched_disks().empty(); }));
+  EXPECT_EQ(get_scrub().are_all_misforked(), GetParam() == 4);
+  EXPECT_EQ(read_value(child_key_).text(), "child");
+  // No further scrub is due.
+  const uint64_t seconds = get_scrub().time_seconds();
+  run_for(30s);
+  EXPECT_EQ(get_scrub().time_seconds(), seconds);
+  if (GetParam() == 4) end_without_recovery();
+}
+
+INSTANTIATE_TEST_SUITE_P(CopyCounts, ForkCheckTest, testing::Range<size_t>(0, 5));
 
 class AutomaticSplitTest : public VolumeSplitTest {
  protected:

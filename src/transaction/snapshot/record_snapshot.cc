@@ -195,6 +195,7 @@ std::shared_ptr<const RecordTotals> RecordSnapshot::add_cell_consumer(const wire
 wire::ScanReadReply RecordSnapshot::merge_page(const wire::ScanRead& read, CellPage page,
                                                RecordTotals totals) const {
   wire::ScanReadReply reply;
+  if (read.has_checked_share()) reply.set_has_foreign_record(false);
   if (read.start_key() >= read.end_key()) return reply;
   if (!page.is_last) reply.set_next_key(page.cells.back().first + '\0');
   const auto changes_end = changes_.lower_bound(page.is_last ? read.end_key() : reply.next_key());
@@ -230,6 +231,7 @@ wire::ScanReadReply RecordSnapshot::merge_page(const wire::ScanRead& read, CellP
     if (read.is_digest()) {
       reply.set_digest(reply.digest() + hash_record(record));
       reply.set_digested_bytes(bytes);
+      if (!contains_cell(read.checked_share(), record.key())) reply.set_has_foreign_record(true);
       continue;
     }
     reply.add_sizes(record_bytes);
