@@ -15,9 +15,12 @@ constexpr Duration kOfferTimeout = 5s;
 void SnapshotReceiver::handle_offer(const wire::SnapshotTransfer& transfer) {
   const wire::SnapshotTransfer::Offer& offer = transfer.offer();
   const SnapshotId id = transfer.snapshot_id();
-  for (const wire::SnapshotLease& lease : offer.leases()) leases_.merge_lease(lease);
+  leases_.merge_leases(id, offer.leases());
+  // Another offer has them. Without one, this copy would release the snapshot after confirming it.
+  if (leases_.get_use(id) == SnapshotUse::kNone) return;
   if (snapshots_.find_snapshot(id) != nullptr) {
     wire::PeerMessage message = make_transfer_message(replica_, transfer.source_disk(), id);
+    message.set_work_class(static_cast<uint32_t>(WorkClass::kBatch));
     message.mutable_snapshot_transfer()->set_has_snapshot(
         node_.map.get_volume(replica_.get_volume()).config().epoch());
     return node_.send_to_disk(transfer.source_disk(), Lane::kData, std::move(message));

@@ -55,9 +55,22 @@ wire::PeerMessage make_transfer_message(const Replica& replica, DiskId target_di
 }
 
 void SnapshotSender::tick() {
+  if (is_task_posted_ || (offers_.empty() && snapshots_.get_all().empty())) return;
+  const std::pair state(snapshots_.get_revision(),
+                        node_.map.get_volume(replica_.get_volume()).config().epoch());
+  if (std::exchange(checked_state_, state) == state && node_.runtime.now() < next_offer_time_) return;
+  // A failover makes every copy offer every snapshot at once.
+  is_task_posted_ = true;
+  node_.runtime.post_background(kWorkClass, lifetime_.bind([this] { send_due_offers(); }));
+}
+
+void SnapshotSender::send_due_offers() {
+  is_task_posted_ = false;
+  next_offer_time_ = Time::max();
   std::erase_if(offers_, [&](const auto& entry) { return snapshots_.find_snapshot(entry.first) == nullptr; });
-  if (snapshots_.get_all().empty()) return;
-  const wire::VolumeConfig& config = node_.map.get_volume(replica_.get_volume()).config();
+  const wire::VolumeInfo* volume = node_.map.find_volume(replica_.get_volume());
+  if (volume == nullptr) return;
+  const wire::VolumeConfig& config = volume->config();
   // Any other copy does not reach the receiver's index.
   if (find_member(config, replica_.get_disk().id) == nullptr) return;
   for (const auto& [id, snapshot] : snapshots_.get_all()) {
@@ -72,7 +85,9 @@ void SnapshotSender::tick() {
       offers.round_count = 0;
       offers.next_time = {};
     }
-    if (!offers.is_trimmed && node_.runtime.now() >= offers.next_time) send_offers(id, snapshot, offers);
+    if (offers.is_trimmed) continue;
+    if (node_.runtime.now() >= offers.next_time) send_offers(id, snapshot, offers);
+    next_offer_time_ = std::min(next_offer_time_, offers.next_time);
   }
 }
 
@@ -88,11 +103,14 @@ void SnapshotSender::send_offers(SnapshotId id, const SnapshotSet::Snapshot& sna
       continue;
     wire::PeerMessage message = make_transfer_message(replica_, member.disk(), id);
     message.set_required_revision(config.revision());
+    message.set_work_class(static_cast<uint32_t>(kWorkClass));
     wire::SnapshotTransfer::Offer& offer = *message.mutable_snapshot_transfer()->mutable_offer();
     offer.set_timestamp(snapshot.timestamp);
     offer.set_priority(static_cast<uint32_t>(snapshot.priority));
     offer.set_min_index(snapshot.capture_index);
-    for (wire::SnapshotLease& lease : leases_.list_leases(id)) *offer.add_leases() = std::move(lease);
+    for (wire::SnapshotLease& lease :
+         leases_.list_leases_to_offer(id, node_.map.get_disk(member.disk()).node(), kOfferInterval))
+      *offer.add_leases() = std::move(lease);
     node_.send_to_disk(member.disk(), Lane::kData, std::move(message));
   }
 }

@@ -13,7 +13,7 @@ namespace twinstore {
 class SnapshotSender {
  public:
   SnapshotSender(const NodeContext& node, const Replica& replica, const SnapshotSet& snapshots,
-                 const SnapshotLeases& leases)
+                 SnapshotLeases& leases)
       : node_(node), replica_(replica), snapshots_(snapshots), leases_(leases) {}
 
   void handle_request(const wire::SnapshotTransfer& transfer);
@@ -43,6 +43,7 @@ class SnapshotSender {
   };
   using PagePointer = std::shared_ptr<PendingPage>;
 
+  void send_due_offers();
   void send_offers(SnapshotId id, const SnapshotSet::Snapshot& snapshot, Offers& offers) const;
   void list_changed_keys(const PagePointer& pending, const SnapshotSet::Snapshot& snapshot);
   void list_logged_keys(const PagePointer& pending);
@@ -52,8 +53,13 @@ class SnapshotSender {
   const NodeContext& node_;
   const Replica& replica_;
   const SnapshotSet& snapshots_;
-  const SnapshotLeases& leases_;
+  SnapshotLeases& leases_;
   std::map<SnapshotId, Offers> offers_;
+  // send_due_offers() has nothing to do before this time, unless the snapshots' revision or the epoch
+  // changes.
+  Time next_offer_time_ = Time::max();
+  std::pair<uint64_t, Epoch> checked_state_;
+  bool is_task_posted_ = false;
   Lifetime lifetime_;
 };
 

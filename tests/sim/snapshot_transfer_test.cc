@@ -136,6 +136,36 @@ TEST_P(SnapshotTransferTest, ScanSurvivesTheMoveOfEveryCopy) {
   });
 }
 
+class SnapshotOfferTest : public ScenarioTest {};
+
+TEST_F(SnapshotOfferTest, LeasesOfAFailoverDoNotGrowWithTheVolumes) {
+  constexpr int kPartitionCount = 64;
+  start_cluster(
+      {.copies_per_site = 2, .keyspaces = {{"north", kNorth, kPartitionCount}}, .scrub_interval = 24h});
+  v1::ScanRequest request;
+  request.set_prefix("north/");
+  request.set_partition_count(kPartitionCount);
+  Client& client = get_cluster().add_client(kSouth);
+  const auto read_page = [&] {
+    return get_scenario().wait_for_call<v1::ScanResponse>([&](auto done) {
+      client.scan(request, {.priority = WorkClass::kReport, .timeout = 10s}, std::move(done));
+    });
+  };
+  request.set_page_token(read_page().value().partition_tokens(0));
+  request.clear_partition_count();
+  const auto offer_count =
+      count_messages([](const Message& message) { return message.snapshot_transfer().has_offer(); });
+  const auto lease_list_count = count_messages(
+      [](const Message& message) { return message.snapshot_transfer().offer().leases_size() > 0; });
+  cut_power(get_cluster().list_nodes(kNorth));
+  run_for(5s);
+  EXPECT_GE(*offer_count, kPartitionCount);
+  // One for each pair of nodes, in each of two rounds.
+  const auto node_count = std::ssize(get_cluster().list_nodes(kSouth));
+  EXPECT_LE(*lease_list_count, 2 * node_count * (node_count - 1));
+  EXPECT_TRUE(read_page());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotTransferTest, testing::Range<uint64_t>(1, 5));
 
 }  // namespace

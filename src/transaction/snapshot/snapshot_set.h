@@ -3,69 +3,10 @@
 #include <map>
 
 #include "transaction/snapshot/record_snapshot.h"
+#include "transaction/snapshot/snapshot_leases.h"
 #include "twinstore/wire/transaction.pb.h"
 
 namespace twinstore {
-
-using SnapshotId = uint64_t;
-
-// How long a snapshot is kept after it is pinned, unless its first scan sets another lease.
-inline constexpr Duration kInitialSnapshotLease = 15s;
-inline constexpr Duration kLeaseRenewalInterval = 5s;
-// A client may pause for a minute between pages.
-inline constexpr Duration kSnapshotLease = 60s + kLeaseRenewalInterval;
-// The last page may be requested again if its reply is lost.
-inline constexpr Duration kFinalSnapshotLease = 60s;
-
-// How much a snapshot is needed, in ascending order.
-enum class SnapshotUse : uint8_t {
-  kNone,
-  // Its scans have read only a first page, or have ended. It gives way to newer snapshots.
-  kEvictable,
-  // It has partitions, of which no page has been requested.
-  kUnread,
-  kActive,
-};
-
-// Which snapshots scans still need, on one node.
-class SnapshotLeases {
- public:
-  explicit SnapshotLeases(const Runtime& runtime) : runtime_(runtime) {}
-
-  // The initial lease belongs to the scan whose id is the snapshot's.
-  void add_initial_lease(SnapshotId snapshot);
-  void set_lease(const wire::SnapshotLease& lease);
-  // For a lease from list_leases() on another node. It shortens none.
-  void merge_lease(const wire::SnapshotLease& lease);
-  // The unexpired ones, with their remaining durations.
-  [[nodiscard]] std::vector<wire::SnapshotLease> list_leases(SnapshotId snapshot) const;
-  void set_other_site_reachable(bool is_reachable) { is_other_site_reachable_ = is_reachable; }
-  // A scan may be reading the other site's copies, whose renewals do not arrive. This renews each lease that
-  // the other site may know. Beyond its last real renewal, such a lease is evictable.
-  void renew_for_other_site();
-  void remove_expired();
-  [[nodiscard]] bool is_empty() const { return leases_.empty(); }
-  [[nodiscard]] SnapshotUse get_use(SnapshotId snapshot) const;
-
- private:
-  struct Lease {
-    Time expiry{};
-    bool is_final = false;
-    SnapshotUse use = SnapshotUse::kActive;
-    // When a final lease becomes evictable.
-    Time eviction_time = Time::max();
-    // Not set for an initial lease.
-    bool is_continued = false;
-    // It began while the other site was reachable.
-    bool is_in_both_sites = false;
-  };
-
-  const Runtime& runtime_;
-  bool is_other_site_reachable_ = true;
-  // By snapshot and scan. An ended lease stays for a while, because a release can overtake the pin, which
-  // would then get a new initial lease.
-  std::map<std::pair<SnapshotId, uint64_t>, Lease> leases_;
-};
 
 // One copy's open snapshots. Every copy that applies a pin has the snapshot, so it survives a failover.
 // SnapshotSender gives it to the copies that restart or join later.
@@ -105,9 +46,14 @@ class SnapshotSet {
   void add_snapshot(SnapshotId id, Snapshot snapshot);
   [[nodiscard]] bool has_unclosed_snapshot() const;
   [[nodiscard]] bool is_full(const wire::SnapshotStep& pin) const;
+  // It grows whenever a snapshot is added, closed or removed, or changes its use.
+  [[nodiscard]] uint64_t get_revision() const { return revision_; }
 
  private:
   std::map<SnapshotId, Snapshot> snapshots_;
+  uint64_t revision_ = 0;
+  // This set's revision and that of the leases, after release_expired() last ran.
+  std::pair<uint64_t, uint64_t> checked_revisions_;
 };
 
 }  // namespace twinstore
