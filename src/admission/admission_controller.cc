@@ -144,10 +144,14 @@ void AdmissionController::Ticket::record_reply(const Error* error) {
   ClassCounts& counts = (*self)->get_class(priority_).counts;
   has_succeeded_ = error == nullptr;
   if (has_succeeded_) return static_cast<void>(++counts.succeeded_count);
-  switch (error->code) {
+  // The failure of such a request says nothing about the load. A scan that misses its deadline gets a busy
+  // reply.
+  const bool has_short_timeout = deadline_ - arrival_time_ < kMinCounterTimeout;
+  const bool is_late = is_started_ && has_short_timeout && error->code == ErrorCode::kResourceExhausted;
+  switch (is_late ? ErrorCode::kDeadlineExceeded : error->code) {
     case ErrorCode::kResourceExhausted:
       ++counts.refused_count;
-      if (priority_ == WorkClass::kCounter && !is_commit() && !is_blocked_ &&
+      if (priority_ == WorkClass::kCounter && !is_commit() && !is_blocked_ && !has_short_timeout &&
           (is_started_ || !is_running_counter_))
         (*self)->busy_read_end_time_ = (*self)->runtime_.now() + kSlowTimeConstant;
       break;
@@ -157,7 +161,7 @@ void AdmissionController::Ticket::record_reply(const Error* error) {
     case ErrorCode::kInternal:
     case ErrorCode::kUnknown:
       ++counts.failed_count;
-      if (deadline_ - arrival_time_ < kMinCounterTimeout) {
+      if (has_short_timeout) {
         ++counts.short_timeout_failed_count;
         counts.short_timeout_office = office_;
       }
@@ -174,7 +178,9 @@ AdmissionController::AdmissionController(AdmissionLaw law, Runtime& runtime, Loa
       counter_windows_{CounterWindow(runtime), CounterWindow(runtime), CounterWindow(runtime)},
       retry_delay_(kMinRetryDelay),
       turn_(runtime, load),
-      classes_{{{runtime, nullptr}, {runtime, &turn_}, {runtime, &turn_}}} {}
+      classes_{{{runtime, WorkClass::kCounter, nullptr},
+                {runtime, WorkClass::kBatch, &turn_},
+                {runtime, WorkClass::kReport, &turn_}}} {}
 
 bool AdmissionController::do_reads_compete() {
   // The delay alone dips whenever a window is small, and the commits of the reads of that moment would be
@@ -236,8 +242,8 @@ Error AdmissionController::make_refusal(WorkClass priority) {
 
 void AdmissionController::start_waiting_requests(WorkClass priority) {
   ClassState& state = get_class(priority);
-  const bool is_paused =
-      priority == WorkClass::kCounter ? load_.are_counters_refused() : load_.must_background_work_yield();
+  // A large counter request has passed the same check of its office's share as a small one.
+  const bool is_paused = priority != WorkClass::kCounter && load_.must_background_work_yield();
   state.writes.start_requests(is_paused);
   state.reads.start_requests(is_paused);
   state.blocked.start_requests(is_paused);

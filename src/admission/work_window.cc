@@ -9,6 +9,8 @@ namespace {
 
 // At the lowest limit, a request is in progress for this fraction of the time.
 constexpr double kMinimumShare = 0.05;
+// Of counters, this much may always be in progress: about four commits of 1 MiB.
+constexpr double kMinCounterCost = 5 * WorkWindow::kLargeCost;
 // The limit doubles in this time at pressure 0, and halves in it at pressure 2 or more.
 constexpr Duration kDoublingTime = 100ms;
 // The weight of the latest request in the means.
@@ -21,8 +23,9 @@ constexpr int kTimeoutDivisor = 4;
 
 // The initial latency keeps one quick request, such as a resend, from raising the latency limit above its
 // cost.
-WorkWindow::WorkWindow(const Runtime& runtime, WriteTurn* turn)
+WorkWindow::WorkWindow(const Runtime& runtime, WorkClass priority, WriteTurn* turn)
     : runtime_(runtime),
+      is_counter_(priority == WorkClass::kCounter),
       turn_(turn),
       mean_latency_(2 * kSampleWeight * divide_durations(kTargetLatency, 1s)) {}
 
@@ -35,12 +38,16 @@ double WorkWindow::get_queue_pressure() const {
 
 bool WorkWindow::is_near_minimum() const { return pressure_limit_ <= 4 * kMinimumShare * mean_cost_; }
 
+bool WorkWindow::is_within_minimum(double cost) const {
+  return active_count_ == 0 || (is_counter_ && active_cost_ + cost <= kMinCounterCost);
+}
+
 Duration WorkWindow::push_request(double cost, Time deadline, std::span<const VolumeId> volumes,
                                   StartTask task) {
   const Time now = runtime_.now();
   const Duration max_wait = (deadline - now) / kTimeoutDivisor;
   // A refusal is better than an unknown outcome. A request that would run alone refreshes the estimate.
-  const bool is_too_late = divide_durations(max_wait, 1s) < mean_latency_ && active_count_ > 0;
+  const bool is_too_late = divide_durations(max_wait, 1s) < mean_latency_ && !is_within_minimum(cost);
   if (is_too_late || is_queue_full()) {
     task(std::nullopt);
   } else {
@@ -72,8 +79,8 @@ std::optional<WorkWindow::Grant> WorkWindow::try_grant(double cost) {
   update_debt();
   const bool is_beyond_latency_limit =
       (active_cost_ + cost) * mean_latency_ >= mean_concurrent_cost_ * divide_durations(kTargetLatency, 1s);
-  if (active_count_ > 0 && is_beyond_latency_limit) return std::nullopt;
-  if (debt_ > 0 || (active_count_ > 0 && active_cost_ + cost > pressure_limit_)) {
+  if (!is_within_minimum(cost) && is_beyond_latency_limit) return std::nullopt;
+  if (debt_ > 0 || (!is_within_minimum(cost) && active_cost_ + cost > pressure_limit_)) {
     has_reached_limit_ = true;
     return std::nullopt;
   }
@@ -112,7 +119,7 @@ void WorkWindow::finish_request(const Grant& grant, double real_cost) {
 void WorkWindow::update_debt() {
   const Time now = runtime_.now();
   const double seconds = divide_durations(now - std::exchange(debt_time_, now), 1s);
-  debt_ = std::max(0.0, debt_ + (active_cost_ - pressure_limit_) * seconds);
+  if (!is_counter_) debt_ = std::max(0.0, debt_ + (active_cost_ - pressure_limit_) * seconds);
 }
 
 void WorkWindow::adjust(double pressure, Duration elapsed) {

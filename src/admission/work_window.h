@@ -11,8 +11,8 @@ namespace twinstore {
 // Limits the cost in progress of one node's reads, or writes, of one class.
 //
 // The window is the lower of two limits. One follows the pressure, and bounds the mean cost in progress: a
-// larger request runs alone, and a pause follows it. The other is the cost that, judging by recent
-// requests, would finish within a target latency.
+// larger request runs alone, and except for counters a pause follows it. The other is the cost that, judging
+// by recent requests, would finish within a target latency.
 class WorkWindow {
  public:
   // From this cost on a request is large: 512 operations, or 1 MiB.
@@ -30,7 +30,7 @@ class WorkWindow {
   using StartTask = std::function<void(std::optional<Grant>)>;
 
   // If `turn` is not null, a large request beyond the latency limit needs it.
-  WorkWindow(const Runtime& runtime, WriteTurn* turn);
+  WorkWindow(const Runtime& runtime, WorkClass priority, WriteTurn* turn);
 
   [[nodiscard]] bool is_queue_full() const;
   // The longest wait of a queued request, divided by the target latency.
@@ -63,10 +63,14 @@ class WorkWindow {
     StartTask task;
   };
 
+  [[nodiscard]] bool is_within_minimum(double cost) const;
   std::optional<Grant> try_grant(double cost);
   void update_debt();
 
   const Runtime& runtime_;
+  // Pressure and latency may come from an overload that other counters cause. So a counter always starts if
+  // it runs alone, or within kMinCounterCost.
+  const bool is_counter_;
   WriteTurn* const turn_;
   std::deque<Entry> entries_;
   size_t active_count_ = 0;

@@ -76,7 +76,7 @@ class AdmissionTest : public testing::TestWithParam<Duration> {
 
   // `start` receives the ticket unless the request is refused. Returns whether its headers were admitted.
   bool send_counter(AdmissionRequest request, const std::function<void(const TicketPointer&)>& start) {
-    request.deadline = runtime.now() + 3s;
+    request.deadline = std::min(request.deadline, runtime.now() + 3s);
     const Result<TicketPointer> ticket = second.admission.admit(request);
     refused_counter_count += ticket ? 0 : 1;
     if (!ticket) return false;
@@ -287,6 +287,17 @@ TEST_P(AdmissionTest, LargeCounterRequestsWaitAndSmallOnesDoNot) {
   EXPECT_LE(large.max_running_count, 4);
   EXPECT_GT(large.refused_count, 0);
   EXPECT_EQ(refused_counter_count, 0);
+}
+
+TEST_P(AdmissionTest, FloodOfOneNodeRefusesNoLargeCounterRequestOfAnother) {
+  ClientGroup large{
+      .priority = WorkClass::kCounter, .is_commit = true, .operation_count = 600, .service_time = 800ms};
+  set_queueing(3000, 1000, 100ms);
+  runtime.run_for(5s);
+  start_clients(large, 3);
+  EXPECT_GT(measure_concurrency(large, 20s), 0.95 * 3);
+  EXPECT_EQ(large.refused_count, 0);
+  EXPECT_GT(refused_counter_count, 0);
 }
 
 TEST_P(AdmissionTest, WaitingRequestIsRefusedWellBeforeAShortDeadline) {
@@ -537,6 +548,20 @@ TEST_P(AdmissionTest, BusyReplyToACountersSearchPausesBatchWork) {
   EXPECT_EQ(measure_concurrency(batch, 4s), 0);
   runtime.run_for(3s);
   EXPECT_GT(measure_concurrency(batch, 1s), 0.95 * 4);
+}
+
+TEST_P(AdmissionTest, SearchThatMissesAShortTimeoutPausesNothing) {
+  start_clients(batch, 4);
+  const Error busy{ErrorCode::kResourceExhausted, "the page was not ready before the deadline"};
+  repeat_task(100ms, [&] {
+    send_counter({.kind = RequestKind::kScan, .deadline = runtime.now() + 30ms},
+                 [&](const TicketPointer& ticket) { ticket->record_reply(&busy); });
+  });
+  runtime.run_for(3s);
+  EXPECT_GT(measure_concurrency(batch, 4s), 0.95 * 4);
+  const AdmissionController::ClassCounts& counts = second.admission.get_counts(WorkClass::kCounter);
+  EXPECT_EQ(counts.refused_count, 0);
+  EXPECT_GT(counts.short_timeout_failed_count, 0);
 }
 
 TEST_P(AdmissionTest, BatchWorkTakesNoMoreThanARepairGets) {

@@ -1,0 +1,19 @@
+# IS3: one client's refusals stop batch work and large counter requests
+
+Model-written. Found by a model-written tester of 0.3.0.
+
+**Symptom.** Two searches a second with a 50 ms timeout stopped all batch work and backups. One office's flood of one node stopped every large counter request in both sites, and so did a surplus of searches.
+
+**Cause.** A scan that misses its deadline gets a busy reply, and any busy reply to a counter's read made every node refuse background work for a second. The windows of large counter requests paused whenever any node refused any counter request.
+
+**Fix.** A busy reply under a timeout below 400 ms is no evidence of load. It counts as `CLIENT_TIMEOUTS_TOO_SHORT`, as other failures did. The windows of large counter requests no longer pause.
+
+**What failed.** That alone still refused 23 of 69 uploads, with a median of 0.9 s. The flood's queue raises the cluster's mean counter latency, so the pressure shrank the windows to their 5% of the time.
+Taking the pressure of the node alone would not help when all nodes have a surplus of searches. Always starting one request at a time still refused 16 of 62: the flooded node is a member of every volume, so an upload took 0.4 to 2 s whatever the concurrency.
+These windows therefore always have room for one request, or for 5 MiB.
+
+**Cost.** In an overload, each node runs that much of large counter reads, and of commits, beside the small ones.
+
+**Remains.** A flood with ordinary timeouts still pauses batch work and backups in the whole cluster, because other offices' counters do wait at that node. One office cannot be discounted, since a registry may use one token for all.
+
+**Tests.** `AdmissionTest.SearchThatMissesAShortTimeoutPausesNothing` and `FloodOfOneNodeRefusesNoLargeCounterRequestOfAnother`.
