@@ -16,9 +16,9 @@ constexpr uint32_t kTokenVersion = 1;
 // A token with this many more volumes than the cluster is parsed, to tell whether it is another cluster's.
 constexpr size_t kExtraVolumeCount = 512;
 
-// A token may have a new child before the child's takeover has made the commit logs apply the split (L16).
+// A token may have a new volume before its takeover has made the commit logs apply the map (L16).
 // For this long, even a confirmed map without it does not show that the cluster has lost the volume.
-constexpr uint64_t kSplitPropagationSeconds = 60;
+constexpr int64_t kSplitPropagationSeconds = 60;
 
 // A token has four integers of up to 10 bytes and a nonce for each volume, and a few more, in base64.
 size_t get_max_token_bytes(size_t volume_count) { return 256 + 59 * volume_count; }
@@ -100,8 +100,8 @@ Result<ChangePosition> ChangePosition::parse_request(const ClusterMap& map,
       return make_error(ErrorCode::kInvalidArgument,
                         "token belongs to another cluster, prefix or includesOutcomes");
     if (std::cmp_greater(token.indexes_size(), volumes.size())) {
-      if (wall_micros / 1'000'000 - kSplitPropagationSeconds < token.split_seconds() &&
-          token.split_seconds() != 0)
+      const auto age_seconds = static_cast<int64_t>(wall_micros / 1'000'000 - token.split_seconds());
+      if (-kSplitPropagationSeconds < age_seconds && age_seconds < kSplitPropagationSeconds)
         return make_error(ErrorCode::kUnavailable, "token has a volume that this node's cluster map lacks");
       return make_map_error(ErrorCode::kAborted,
                             "token has expired: it has a keyspace that the cluster has lost; start a new "
@@ -141,7 +141,7 @@ void ChangePosition::add_new_volumes(const ClusterMap& map, const v1::ReadChange
     const VolumeId parent_volume = map.get_splits().get_parent(volume);
     const auto parent = std::ranges::lower_bound(cursors, parent_volume, {}, &Cursor::volume);
     const bool has_parent = parent != cursors.end() && parent->volume == parent_volume;
-    if (has_parent) split_seconds = wall_micros / 1'000'000;
+    split_seconds = wall_micros / 1'000'000;
     Cursor cursor = has_parent ? *parent : Cursor{.closed_timestamp = initial_complete_version};
     cursor.volume = volume;
     cursors.push_back(std::move(cursor));

@@ -29,7 +29,7 @@ struct ChangePosition {
 
   // Validates `request`. Without a token, the cursors are at index 0.
   static Result<ChangePosition> parse_request(const ClusterMap& map, const v1::ReadChangesRequest& request,
-                                              uint64_t wall_micros = 0);
+                                              uint64_t wall_micros);
 
   // A keyspace that is newer than the cursors is read from the start of its logs. A volume that was split off
   // starts at its parent's position, which precedes the split (S7).
@@ -51,6 +51,7 @@ struct ChangePosition {
   // See wire::ChangePosition.
   size_t next_cursor_index = 0;
   size_t next_bytes = 0;
+  // When the position last gained a volume, by a split or with a keyspace.
   uint64_t split_seconds = 0;
 };
 

@@ -505,7 +505,8 @@ Result<> ApiService::handle_read_changes(RpcCall& call, RpcCall::Message& messag
   auto& request = static_cast<v1::ReadChangesRequest&>(message);
   const KeyRange range = KeyRange::from_prefix(request.includes_outcomes() ? "" : request.prefix());
   if (auto allowed = check_range_scope(*call.credential, range.start, range.end); !allowed) return allowed;
-  const Result<ChangePosition> position = ChangePosition::parse_request(backend_.get_map(), request);
+  const Result<ChangePosition> position =
+      ChangePosition::parse_request(backend_.get_map(), request, runtime_.get_wall_micros());
   if (!position) return tl::unexpected(position.error());
   call.start_work(position->cursors.size(), lifetime_.bind([this, &call, &request] {
     backend_.read_changes(call.context, std::move(request),

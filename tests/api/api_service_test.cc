@@ -5,6 +5,7 @@
 
 #include "cluster/restore_identity.h"
 #include "common/keys.h"
+#include "feed/change_position.h"
 #include "node/request_validation.h"
 #include "twinstore/v1/admin.pb.h"
 
@@ -87,6 +88,27 @@ TEST_F(ApiServiceTest, RefusesAnOutcomeScanThatStartsAmongRecords) {
   expect_refusal(call_method("RecordService/Scan", R"({"outcomeKeyspace": "north"})",
                              {{"authorization", "Bearer office"}}),
                  403, "not within one prefix");
+}
+
+TEST_F(ApiServiceTest, FeedTokenWithAVolumeThatTheMapLacksExpiresOnlyAfterAMinute) {
+  wire::MapUpdate update = map.make_complete_update();
+  update.set_revision(2);
+  const auto add_keyspace = [&](wire::KeyspaceInfo& keyspace, const std::string& name, VolumeId volume) {
+    keyspace.set_name(name);
+    keyspace.set_first_volume(volume);
+    keyspace.set_volume_count(1);
+  };
+  add_keyspace(*update.mutable_settings()->mutable_keyspaces(0), "north", 1);
+  ASSERT_TRUE(map.apply(update));
+  add_keyspace(*update.mutable_settings()->add_keyspaces(), "titles", 2);
+  ClusterMap later_map;
+  ASSERT_TRUE(later_map.apply(update));
+  const std::string body = fmt::format(
+      R"({{"token": "{}"}})",
+      ChangePosition::parse_request(later_map, {}, runtime.get_wall_micros()).value().format_token());
+  expect_refusal(call_method("RecordService/ReadChanges", body), 503, "cluster map lacks");
+  runtime.advance_time(1min);
+  expect_refusal(call_method("RecordService/ReadChanges", body), 409, "token has expired");
 }
 
 TEST_F(ApiServiceTest, MetricsRefuseATokenWithPrefixes) {

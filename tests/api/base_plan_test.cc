@@ -20,7 +20,7 @@ TEST(BasePlanTest, NeedsEveryKeyspaceOfTheFeed) {
   ASSERT_TRUE(map.apply(update));
   v1::ReadChangesRequest request;
   request.set_includes_outcomes(true);
-  const std::string token = ChangePosition::parse_request(map, request).value().format_token();
+  const std::string token = ChangePosition::parse_request(map, request, 0).value().format_token();
 
   // As a node lists them whose map is from before "archive" was added.
   std::map<std::string, uint32_t> volume_counts;

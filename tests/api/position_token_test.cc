@@ -47,14 +47,14 @@ TEST(PositionTokenTest, StoredFeedTokenWithAPackedNonceIsRead) {
   v1::ReadChangesRequest request;
   std::string bytes;
   wire::ChangePosition token;
-  ASSERT_TRUE(absl::WebSafeBase64Unescape(ChangePosition::parse_request(map, request).value().format_token(),
-                                          &bytes) &&
+  ASSERT_TRUE(absl::WebSafeBase64Unescape(
+                  ChangePosition::parse_request(map, request, 0).value().format_token(), &bytes) &&
               token.ParseFromString(bytes));
   token.clear_nonces();
   token.set_epochs(1, uint64_t{1} << 63 | uint64_t{0x89abcdef} << 31 | 3);
   token.set_indexes(1, uint64_t{5} << 42 | 9);
   request.set_token(absl::WebSafeBase64Escape(token.SerializeAsString()));
-  const ChangePosition::Cursor cursor = ChangePosition::parse_request(map, request).value().cursors[1];
+  const ChangePosition::Cursor cursor = ChangePosition::parse_request(map, request, 0).value().cursors[1];
   EXPECT_EQ(cursor.last_read, (LogPosition{uint64_t{5} << 31 | 3, 9}));
   EXPECT_EQ(cursor.nonce, 0x89abcdef);
 }
@@ -62,20 +62,20 @@ TEST(PositionTokenTest, StoredFeedTokenWithAPackedNonceIsRead) {
 TEST(PositionTokenTest, FeedTokenHoldsEveryVolumeButNoMore) {
   const ClusterMap map = make_map(4096);
   v1::ReadChangesRequest request;
-  ChangePosition position = ChangePosition::parse_request(map, request).value();
+  ChangePosition position = ChangePosition::parse_request(map, request, 0).value();
   for (size_t index = 1; index < position.cursors.size(); ++index) {
     position.cursors[index].last_read = {UINT64_MAX, UINT64_MAX};
     position.cursors[index].closed_timestamp = UINT64_MAX;
     position.cursors[index].nonce = 7;
   }
   request.set_token(position.format_token());
-  const ChangePosition::Cursor cursor = ChangePosition::parse_request(map, request).value().cursors.back();
+  const ChangePosition::Cursor cursor = ChangePosition::parse_request(map, request, 0).value().cursors.back();
   EXPECT_EQ(cursor.last_read, position.cursors.back().last_read);
   EXPECT_EQ(cursor.nonce, 7);
   for (const auto& [group_count, code] :
        {std::pair(100'000, ErrorCode::kAborted), std::pair(1'000'000, ErrorCode::kInvalidArgument)}) {
     request.set_token(pad_token(position.format_token(), group_count));
-    const Result<ChangePosition> parsed = ChangePosition::parse_request(map, request);
+    const Result<ChangePosition> parsed = ChangePosition::parse_request(map, request, 0);
     ASSERT_FALSE(parsed);
     EXPECT_EQ(parsed.error().code, code);
     EXPECT_EQ(parsed.error().depends_on_map, code == ErrorCode::kAborted);
@@ -84,8 +84,8 @@ TEST(PositionTokenTest, FeedTokenHoldsEveryVolumeButNoMore) {
 
 TEST(PositionTokenTest, FeedTokenWithAnUnknownVolumeExpiresOnceTheMapIsConfirmed) {
   v1::ReadChangesRequest request;
-  request.set_token(ChangePosition::parse_request(make_map(3), request).value().format_token());
-  const Result<ChangePosition> parsed = ChangePosition::parse_request(make_map(2), request);
+  request.set_token(ChangePosition::parse_request(make_map(3), request, 0).value().format_token());
+  const Result<ChangePosition> parsed = ChangePosition::parse_request(make_map(2), request, 1min / 1us);
   ASSERT_FALSE(parsed);
   EXPECT_EQ(parsed.error().code, ErrorCode::kAborted);
   EXPECT_TRUE(parsed.error().depends_on_map);
