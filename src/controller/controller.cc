@@ -464,7 +464,10 @@ void Controller::handle_admin_call(PeerId sender, wire::AdminCall& call) {
     *message.mutable_admin_call() = std::move(call);
     return transport_.send(target, Lane::kControl, message);
   }
-  // A node sends this before a change, to find a controller that answers.
+  // A node sends this before a change, to find a controller that can make it.
+  if (call.method() == "Ping" && !is_active())
+    return send_admin_reply(sender, call,
+                            make_error(ErrorCode::kUnavailable, "this controller knows no active one"));
   if (call.method() == "Ping")
     return send_admin_reply(sender, call, tickets_.issue_ticket().SerializeAsString());
   if (call.method() == "GetStatus" || call.method() == "ListEvents")

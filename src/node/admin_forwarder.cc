@@ -22,6 +22,15 @@ bool is_safe_to_resend(const wire::AdminCall& call) {
   return call.method() == kPingMethod || is_read_only_admin_method(call.method());
 }
 
+// Whether `response` is from a controller that knows no active one.
+bool is_unconfirmed(const wire::AdminCall& call, const std::string& response) {
+  const auto has_flag = [&](auto message) {
+    return message.ParseFromString(response) && message.is_map_unconfirmed();
+  };
+  if (call.method() == "GetStatus") return has_flag(v1::GetStatusResponse());
+  return call.method() == "ListEvents" && has_flag(v1::ListEventsResponse());
+}
+
 }  // namespace
 
 AdminForwarder::AdminForwarder(Runtime& runtime, Transport& transport, const ClusterMap& map,
@@ -114,7 +123,23 @@ void AdminForwarder::handle_reply(PeerId sender, wire::AdminReply& reply) {
   preferred_controller_ = sender;
   if (reply.has_error_code())
     return finish_call(reply.call_id(), make_error(code, "{}", reply.error_message()));
-  finish_call(reply.call_id(), std::move(*reply.mutable_response()));
+  if (!is_unconfirmed(pending->second.call, reply.response()))
+    return finish_call(reply.call_id(), std::move(*reply.mutable_response()));
+  // That controller alone may be cut off from the active one.
+  if (std::exchange(pending->second.has_fallback, true)) return;
+  for (const PeerId controller : list_controllers()) {
+    if (controller != sender) send_call(controller, pending->second.call);
+  }
+  runtime_.schedule(kRetryInterval, lifetime_.bind([this, call_id = reply.call_id(),
+                                                    response = std::move(*reply.mutable_response())] {
+    finish_call(call_id, response);
+  }));
+}
+
+std::vector<PeerId> AdminForwarder::list_controllers() const {
+  std::vector<PeerId> controllers;
+  for (const auto& controller : map_.get_settings().controllers()) controllers.push_back(controller.id());
+  return controllers.empty() ? initial_controllers_ : controllers;
 }
 
 uint64_t AdminForwarder::add_call(wire::AdminCall call, Time deadline, Completion<std::string> done) {
@@ -135,10 +160,8 @@ uint64_t AdminForwarder::add_call(wire::AdminCall call, Time deadline, Completio
 
 void AdminForwarder::send_to_next_controller(uint64_t call_id) {
   const auto found = calls_.find(call_id);
-  if (found == calls_.end()) return;
-  std::vector<PeerId> controllers;
-  for (const auto& controller : map_.get_settings().controllers()) controllers.push_back(controller.id());
-  if (controllers.empty()) controllers = initial_controllers_;
+  if (found == calls_.end() || found->second.has_fallback) return;
+  const std::vector<PeerId> controllers = list_controllers();
   if (controllers.empty()) return;
 
   PendingCall& pending = found->second;

@@ -34,6 +34,8 @@ class AdminForwarder {
     wire::AdminCall call;
     Completion<std::string> done;
     PeerId last_controller = 0;
+    // An unconfirmed response is held back while the other controllers are asked.
+    bool has_fallback = false;
   };
 
   // The status that this node built last, which concurrent calls share.
@@ -49,6 +51,7 @@ class AdminForwarder {
   uint64_t send_with_fallback(wire::AdminCall call, Time deadline, Completion<std::string> done,
                               std::function<std::string()> make_local_response);
   uint64_t add_call(wire::AdminCall call, Time deadline, Completion<std::string> done);
+  [[nodiscard]] std::vector<PeerId> list_controllers() const;
   void send_to_next_controller(uint64_t call_id);
   void send_call(PeerId controller, const wire::AdminCall& call);
   void finish_call(uint64_t call_id, Result<std::string> result);
