@@ -275,6 +275,27 @@ TEST_P(MigrationStepTest, ReadsAreRightAtEveryStep) {
   EXPECT_GT(seed_, 5);
 }
 
+TEST_P(MigrationStepTest, OpenSnapshotDoesNotMakeItFillTheDisk) {
+  const uint64_t old_bytes = disk_.get_used_bytes();
+  const uint64_t capacity_bytes = old_bytes * 5 / 3;
+  disk_.set_faults({.capacity_bytes = capacity_bytes});
+  reopen_database();
+  const CellSnapshot* snapshot =
+      database_.create_snapshot({{1, kGeneration}, {2, kGeneration}, {3, kGeneration}}).value();
+  CellMigration migration(database_);
+  const auto run_steps = [&] {
+    CellMigration::Progress progress{};
+    while ((progress = migration.advance_migration().value()) == CellMigration::Progress::kAdvanced)
+      run_background_work();
+    return progress;
+  };
+  EXPECT_EQ(run_steps(), CellMigration::Progress::kWaiting);
+  EXPECT_LT(disk_.get_used_bytes(), capacity_bytes * 85 / 100);
+  database_.release_snapshot(snapshot);
+  run_background_work();
+  EXPECT_EQ(run_steps(), CellMigration::Progress::kFinished);
+}
+
 INSTANTIATE_TEST_SUITE_P(Formats, MigrationStepTest, testing::Values(2, 4));
 
 // Stores a table's range tombstones in its properties block, as disk format 4 did.

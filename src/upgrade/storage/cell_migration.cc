@@ -16,6 +16,8 @@ constexpr uint64_t kMaxStepBytes = uint64_t{4} << 20;
 constexpr uint64_t kMinStepBytes = uint64_t{64} << 10;
 // A step takes at most this fraction of the room.
 constexpr uint64_t kRoomBytesPerStepByte = 4;
+// While snapshots keep old files, steps leave this fraction of the disk free, so that no copy has to move.
+constexpr uint64_t kPinnedRoomDivisor = 4;
 
 using Rows = std::map<std::string, CellValue, std::less<>>;
 
@@ -67,10 +69,14 @@ Result<CellMigration::Progress> CellMigration::advance_migration() {
     return Progress::kFinished;
   }
   const Generations generations = database_.get_generations().list_generations();
-  const auto next = std::ranges::find_if(
-      generations, [](const auto& generation) { return generation->get_view()->base != nullptr; });
+  const auto has_base = [](const auto& generation) { return generation->get_view()->base != nullptr; };
+  const auto next = std::ranges::find_if(generations, has_base);
   // Snapshots still read the old files, or the moved rows would stall writes.
   if (next == generations.end() || database_.get_compaction_debt() > 0.5) return Progress::kWaiting;
+  // A snapshot keeps the files of rows that have moved, so further steps may only take space.
+  if (std::cmp_greater(shared->count_bases(), std::ranges::count_if(generations, has_base)) &&
+      context.budget.get_room(SpaceUse::kGrowth) < context.budget.get_capacity_bytes() / kPinnedRoomDivisor)
+    return Progress::kWaiting;
   const uint64_t step_bytes =
       std::min(kMaxStepBytes, context.budget.get_room(SpaceUse::kGrowth) / kRoomBytesPerStepByte);
   if (step_bytes < kMinStepBytes) {

@@ -240,6 +240,11 @@ Result<> SharedDatabase::record_moved_blobs(CellSpace space, const EncodedKeyRan
   return {};
 }
 
+size_t SharedDatabase::count_bases() {
+  const std::lock_guard lock(mutex_);
+  return needed_ranges_.size();
+}
+
 Result<bool> SharedDatabase::free_unneeded_files() {
   std::unique_lock lock(mutex_);
   const auto needed_ranges = needed_ranges_;

@@ -27,6 +27,7 @@ class SharedDatabase : public std::enable_shared_from_this<SharedDatabase> {
   Result<std::shared_ptr<const VolumeHeader>> read_header(VolumeId volume);
   // The rows of `space` from `start_key` on. They are kept while it exists.
   std::shared_ptr<const BaseRows> create_base(CellSpace space, const std::string& start_key);
+  [[nodiscard]] size_t count_bases();
 
   // Calls of these three must not overlap.
   // Notes where the blob files of format 2 hold the cells in `range` of `space`, which are being moved.
