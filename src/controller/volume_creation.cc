@@ -5,6 +5,7 @@
 #include "cluster/generation.h"
 #include "cluster/map_outline.h"
 #include "controller/revision_planner.h"
+#include "upgrade/controller/keyspace_overlap.h"
 
 namespace twinstore {
 namespace {
@@ -87,6 +88,7 @@ void create_volumes(PlanContext& context, bool may_omit_disks, wire::MapUpdate& 
     const DiskView& view = context.view.disks[entry.first];
     return view.condition == DiskCondition::kUp && view.report != nullptr;
   };
+  renumber_overlapping_keyspaces(context.map, update);
   if (find_disk_without_inventory(context.map) != nullptr) return;
   if (!may_omit_disks && !std::ranges::all_of(context.map.get_disks(), is_up)) return;
   create_keyspace_volumes(context, update);
