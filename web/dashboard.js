@@ -91,6 +91,8 @@ let session;
 /** @param {Session} session */
 function renderPanels({ status, load, history, selectedDiskName }) {
   if (!status) return {};
+  const nodeCount = load.latest.nodes.length;
+  const scope = nodeCount < status.nodes.length ? ` on the ${nodeCount} of ${status.nodes.length} nodes that answer` : "";
   return {
     service: renderService(status.counters),
     readiness: renderReadiness(status, load),
@@ -100,8 +102,8 @@ function renderPanels({ status, load, history, selectedDiskName }) {
     sites: renderSites(status, load, selectedDiskName),
     requests: renderRequests(status, load),
     copies: renderCopies(status),
-    offices: renderOffices(load.latest.load),
-    keys: renderKeys(load.latest.load),
+    offices: renderOffices(load.latest.load, scope),
+    keys: renderKeys(load.latest.load, scope),
     keyspaces: renderKeyspaces(status.keyspaces),
     "slow-requests": renderSlowRequests(load.latest.load),
     nodes: renderNodes(status.nodes),

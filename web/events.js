@@ -6,7 +6,7 @@ import { formatDuration, formatTime } from "./format.js";
 /** @import { Message } from "./format.js" */
 
 // Everyday administration and the steps of a failover or a return, which would bury an incident's cause.
-const ROUTINE_CODES = new Set(["CLUSTER_CREATED", "VOLUMES_CREATED", "TOKEN_CREATED", "DISKS_UP", "OWNERS_FAILED_OVER", "RECOVERY_STARTED"]);
+const ROUTINE_CODES = new Set(["CLUSTER_CREATED", "VOLUMES_CREATED", "VOLUMES_SPLIT", "TOKEN_CREATED", "DISKS_UP", "OWNERS_FAILED_OVER", "RECOVERY_STARTED"]);
 const SITE_LOSS_CODES = new Set(["WINNER_SET", "WINNER_DOWN", "SITE_UNREACHABLE"]);
 // A loss that was recorded this soon after the site last worked is shown with one time.
 const MAX_DETECTION_DELAY_MS = 10_000;

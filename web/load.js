@@ -7,9 +7,17 @@ import { formatNumber } from "./format.js";
 
 // Rates and percentiles cover this many samples.
 const SAMPLE_COUNT = 6;
-// Counters are slow if their median is this many times their best, and over this many milliseconds.
+// Counters are slow if a percentile is this many times its best, and over this many milliseconds.
 const SLOW_FACTOR = 4;
 const MIN_SLOW_MS = 100;
+// Most requests are reads, so slow commits may show only in a high percentile.
+const SLOW_SHARES = [
+  { fraction: 0.5, name: "Half" },
+  { fraction: 0.9, name: "A tenth" },
+  { fraction: 0.99, name: "A hundredth" },
+];
+// Fewer slow requests a second are outliers.
+const MIN_SLOW_RATE = 0.5;
 const PRIORITIES = ["counter", "batch", "report"];
 
 export class LoadWindow {
@@ -104,10 +112,13 @@ function countLatencies(load, index) {
 export function describeSlowCounters(load) {
   const boundsMs = load.latest.latencyBoundsMs;
   const { counts, baseline } = countLatencies(load, PRIORITIES.indexOf("counter"));
-  const [index, bestIndex] = [counts, baseline].map((histogram) => findPercentileBucket(histogram, 0.5));
-  if (!index || bestIndex === undefined) return undefined;
-  const isSlow = boundsMs[index - 1] >= Math.max(MIN_SLOW_MS, SLOW_FACTOR * boundsMs[bestIndex]);
-  return isSlow ? `Half of the counter requests take over ${boundsMs[index - 1]} ms, against at most ${boundsMs[bestIndex]} ms at best.` : undefined;
+  for (const { fraction, name } of SLOW_SHARES) {
+    const [index, bestIndex] = [counts, baseline].map((histogram) => findPercentileBucket(histogram, fraction));
+    if (!index || bestIndex === undefined || computeSum(counts.slice(index)) < MIN_SLOW_RATE) continue;
+    if (boundsMs[index - 1] >= Math.max(MIN_SLOW_MS, SLOW_FACTOR * boundsMs[bestIndex]))
+      return `${name} of the counter requests take over ${boundsMs[index - 1]} ms, against at most ${boundsMs[bestIndex]} ms at best.`;
+  }
+  return undefined;
 }
 
 /**

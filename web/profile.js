@@ -29,8 +29,11 @@ function formatStages({ stages, lastVotingVolume }) {
   return stages.map(formatStage).join(", ");
 }
 
-/** @param {Message | undefined} profile A LoadProfile. */
-export function renderOffices(profile) {
+/**
+ * @param {Message | undefined} profile A LoadProfile.
+ * @param {string} scope Names the nodes that it covers, unless those are all.
+ */
+export function renderOffices(profile, scope) {
   if (!profile) return [createHeading("Busiest offices"), createElement("p", { class: "note" }, "Unknown")];
   const { commitsPerSecond, conflictsPerSecond } = profile;
   const rows = profile.offices.map((/** @type {Message} */ row) => [
@@ -42,15 +45,18 @@ export function renderOffices(profile) {
     createHeading("Busiest offices"),
     createParagraph(
       commitsPerSecond === 0
-        ? "No commits in the last seconds."
-        : `${formatNumber(commitsPerSecond)} commits/s, ${formatNumber((100 * conflictsPerSecond) / commitsPerSecond)}% with a failed condition.`,
+        ? `No commits${scope} in the last seconds.`
+        : `${formatNumber(commitsPerSecond)} commits/s${scope}, ${formatNumber((100 * conflictsPerSecond) / commitsPerSecond)}% with a failed condition.`,
     ),
     createList("offices", ["Office", "Requests/s", "Operations/s", "Conflicts/s", "Refused/s", "Data/s"], rows),
   ];
 }
 
-/** @param {Message | undefined} profile */
-export function renderKeys(profile) {
+/**
+ * @param {Message | undefined} profile
+ * @param {string} scope As in renderOffices().
+ */
+export function renderKeys(profile, scope) {
   if (!profile) return [createHeading("Busiest keys"), createElement("p", { class: "note" }, "Unknown")];
   const { hotKeys, contendedKeys } = profile;
   const createRows = (/** @type {Message[]} */ rows, /** @type {string[]} */ ...fields) =>
@@ -59,7 +65,7 @@ export function renderKeys(profile) {
     createHeading("Busiest keys"),
     createList("contended", ["Most contended", "Volume", "Conflicts/s"], createRows(contendedKeys.slice(0, 3), "conflictsPerSecond")),
     createList("hot", ["Hottest", "Volume", "Reads/s", "Writes/s"], createRows(hotKeys.slice(0, 7), "readsPerSecond", "writesPerSecond")),
-    hotKeys.length === 0 && createParagraph("No key was used in the last seconds."),
+    hotKeys.length === 0 && createParagraph(`No key was used${scope} in the last seconds.`),
     [...hotKeys, ...contendedKeys].some((row) => row.key === undefined) &&
       createElement("p", { class: "note", "data-key": "note" }, "A key is shown only to a token that may read it."),
   ];

@@ -48,6 +48,9 @@ export function renderReadiness(status, load) {
 /** @param {Message} status */
 const lacksRoom = ({ findings }) => findings.some((/** @type {Message} */ finding) => finding.code === "COPIES_LACK_ROOM");
 
+/** @param {Message} site */
+const isSuspended = (site) => site.mirroringSuspension !== undefined;
+
 /**
  * What prevents the repair of degraded volumes, if anything does.
  * @param {Message} status
@@ -55,6 +58,8 @@ const lacksRoom = ({ findings }) => findings.some((/** @type {Message} */ findin
  */
 function describeRepairObstacle(status, hasAllCopies) {
   if (getStateName(status.linkState) === "down") return "it needs the link between the sites";
+  const suspended = status.sites.find(isSuspended);
+  if (suspended) return `mirroring to ${suspended.name} is suspended`;
   if (hasAllCopies) return undefined;
   if (status.disks.some((/** @type {Message} */ disk) => getStateName(disk.state) !== "up")) return "it needs the missing disks or their replacements";
   return lacksRoom(status) ? "no disk has room" : undefined;
@@ -75,7 +80,7 @@ function describeRepair(status, hasAllCopies) {
   }
   const obstacle = describeRepairObstacle(status, hasAllCopies);
   if (countCopyingReplicas(summary) > 0) return `No estimate yet${obstacle ? `; ${obstacle}` : ""}`;
-  if (summary.logOnlyReplicaCount > 0 && !lacksRoom(status)) return "Waiting up to ten minutes for the missing disks to return";
+  if (summary.logOnlyReplicaCount > 0 && !lacksRoom(status) && !status.sites.some(isSuspended)) return "Waiting up to ten minutes for the missing disks to return";
   if (summary.degradedCount + summary.criticalCount > 0) return `None is running${obstacle ? `: ${obstacle}` : ""}`;
   if (commitLogSummary.degradedCount + commitLogSummary.criticalCount > 0) return "Only commit logs lack copies";
   return summary.unknownCount + commitLogSummary.unknownCount > 0 ? "Unknown" : "None is needed";

@@ -145,8 +145,11 @@ void print_status(const v1::GetStatusResponse& status, const Result<v1::GetStati
   std::string scrubs = fmt::format("{} of {} volumes", summary.scrubbed_count(), summary.volume_count());
   if (summary.scrubbed_count() > 0)
     scrubs += fmt::format(", the oldest at {} UTC", format_utc_time(summary.oldest_scrub_seconds()));
-  std::string repair = fmt::format("{} copies syncing", summary.syncing_replica_count());
+  std::string repair =
+      fmt::format("{} copies syncing", summary.syncing_replica_count() - summary.log_only_replica_count());
   if (summary.has_repair()) repair += ", " + format_repair(summary.repair());
+  if (summary.log_only_replica_count() > 0)
+    repair += fmt::format("; {} replacements take only new writes", summary.log_only_replica_count());
   const char* readiness = status.is_failover_ready() ? "yes" : "no";
   print_table({
       {"Health:", get_short_name(v1::Health_Name(status.health()))},

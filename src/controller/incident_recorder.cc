@@ -200,6 +200,17 @@ void IncidentRecorder::add_time_evidence(const ClusterMap& map, uint64_t wall_mi
     if (event.revision() != 0 || (event.code() != "WINNER_SET" && event.code() != kWinnerDownCode)) continue;
     const SiteId site = event.code() == kWinnerDownCode ? winner : 1 - winner;
     event.set_earliest_start_micros(std::max(site_up_micros_.at(site), find_site_up_micros(map, site)));
+    const auto is_later_outage = [&](const wire::Event& other) {
+      return other.code() == kOutageCode &&
+             (other.revision() == 0 || other.wall_micros() > event.earliest_start_micros());
+    };
+    if (event.code() == "WINNER_SET" && !map.get_settings().has_mirroring_suspension() &&
+        !update.settings().has_mirroring_suspension() &&
+        (std::ranges::any_of(map.get_events(), is_later_outage) ||
+         std::ranges::any_of(update.events(), is_later_outage))) {
+      *event.mutable_message() +=
+          ". The controllers had no quorum before, so its volumes served no counter from its loss until now";
+    }
   }
 }
 

@@ -175,6 +175,11 @@ void plan_winner(const ClusterMap& map, const ClusterView& view, wire::MapUpdate
   if (volume_count == 0) return;
   if (view.is_site_lost[0] != view.is_site_lost[1]) {
     const SiteId survivor = view.is_site_lost[0] ? 1 : 0;
+    // After a blackout, a site that has yet to be reported lost may have no power either.
+    const auto is_reporting = [&](DiskId disk) {
+      return map.get_disk_site(disk) == survivor && view.disks[disk].report != nullptr;
+    };
+    if (std::ranges::none_of(map.get_disks() | std::views::keys, is_reporting)) return;
     // The former loser takes over from a lost winner only if it holds most of the current data.
     if (settings.has_winner_site() && (settings.winner_site() == survivor ||
                                        2 * count_current_volumes(map, view, survivor) <= volume_count)) {

@@ -22,7 +22,7 @@ Result<std::shared_ptr<const Credential>> Authenticator::authenticate(const Http
   if (map.get_revision() == 0) {
     return make_error(ErrorCode::kUnavailable,
                       "this node has not received the cluster map yet; `twinstore controller list` shows "
-                      "what a new cluster waits for");
+                      "what the controllers wait for");
   }
   if (map.get_revision() != revision_) {
     revision_ = map.get_revision();

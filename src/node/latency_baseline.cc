@@ -2,7 +2,6 @@
 
 #include <bit>
 #include <numeric>
-#include <ranges>
 #include <utility>
 
 namespace twinstore {
@@ -30,11 +29,13 @@ void LatencyBaseline::add_sample(const LatencyCounts& totals, uint64_t succeeded
 }
 
 const LatencyCounts* LatencyBaseline::find_best_period() const {
-  const auto periods =
-      std::ranges::subrange(best_periods_by_load_.lower_bound(latest_load_ - 1), best_periods_by_load_.end());
-  const auto best =
-      std::ranges::min_element(periods, {}, [](const auto& entry) { return entry.second.mean_ms; });
-  return best == periods.end() ? nullptr : &best->second.latencies;
+  // What a higher load adds to the mean latency of a node that is not saturated.
+  constexpr double kMaxLoadDelayMs = 10;
+  const auto get_comparable_ms = [this](const auto& entry) {
+    return entry.second.mean_ms + (entry.first < latest_load_ - 1 ? kMaxLoadDelayMs : 0);
+  };
+  const auto best = std::ranges::min_element(best_periods_by_load_, {}, get_comparable_ms);
+  return best == best_periods_by_load_.end() ? nullptr : &best->second.latencies;
 }
 
 }  // namespace twinstore

@@ -17,7 +17,8 @@ class LatencyBaseline {
   // `totals` and `succeeded_count` count from the start of the process. Call several times per kPeriod.
   void add_sample(const LatencyCounts& totals, uint64_t succeeded_count, Time now);
   // The period with the lowest mean latency among those with about as many requests as the latest, or more.
-  // A lighter period would understate it. Null if there is none.
+  // A lighter period would understate it, and counts only if it is faster than the load can explain. Null if
+  // there is none.
   [[nodiscard]] const LatencyCounts* find_best_period() const;
 
  private:

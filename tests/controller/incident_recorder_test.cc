@@ -65,5 +65,23 @@ TEST_F(IncidentRecorderTest, LostQuorumIsRecordedWithItsPeriodAndTheFailedCounte
   EXPECT_THAT(list_messages("COUNTERS_FAILED"), ElementsAre(HasSubstr("At least 7 counter requests")));
 }
 
+// North's disks open after the controllers have a quorum again, and South has not been missed yet.
+TEST_F(IncidentRecorderTest, SiteWithoutPowerTakesNothingOverAfterABlackout) {
+  const PeerId leader = std::exchange(cluster->leader, 0);
+  isolate_nodes(1);
+  cluster->runtime.run_for(20s);
+  cluster->edit_report = [](wire::NodeReport& report) {
+    report.clear_disks();
+    report.clear_silent_nodes();
+  };
+  cluster->leader = leader;
+  cluster->runtime.run_for(200ms);
+  cluster->edit_report = [](wire::NodeReport&) {};
+  cluster->runtime.run_for(10s);
+  EXPECT_THAT(list_messages("WINNER_SET"),
+              ElementsAre(testing::AllOf(HasSubstr(get_site_name(get_map(), 0) + " takes over"),
+                                         HasSubstr("served no counter"))));
+}
+
 }  // namespace
 }  // namespace twinstore

@@ -48,6 +48,12 @@ TEST_F(LatencyBaselineTest, SlowdownThatLowersTheRateKeepsTheBaseline) {
   EXPECT_EQ(get_mean_ms(), 5);
 }
 
+TEST_F(LatencyBaselineTest, LoadThatRisesDuringASlowdownKeepsTheBaseline) {
+  run_periods(1min, 100, 5ms);
+  run_periods(1min, 1000, 70ms);
+  EXPECT_EQ(get_mean_ms(), 5);
+}
+
 TEST_F(LatencyBaselineTest, LightLoadIsNoBaselineForAPeak) {
   run_periods(1min, 2, 1ms);
   run_periods(1min, 1000, 8ms);

@@ -2,7 +2,7 @@
 // CHROMIUM overrides the browser's path. With SCREENSHOT_DIRECTORY, each state is saved there.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawnSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -191,6 +191,14 @@ test("the office and key of a load are named as text, and a monitor token sees n
     for (const viewport of [PHONE, DESKTOP]) {
       await page.setViewportSize(viewport);
       assert.ok((await page.evaluate(() => document.documentElement.scrollWidth)) <= viewport.width);
+      const lineCounts = await page.locator("#keys tr > :not(:first-child)").evaluateAll((cells) =>
+        cells.map((cell) => {
+          const range = document.createRange();
+          range.selectNodeContents(cell);
+          return range.getClientRects().length;
+        }),
+      );
+      assert.equal(Math.max(...lineCounts), 1, "a long key breaks the other columns");
     }
     await page.getByRole("button", { name: "Sign out" }).click();
     await signIn(monitorToken);
@@ -241,6 +249,55 @@ test("counters that are far slower than at best need attention", async () => {
       assert.equal(await getCounterCell("p99 at best").innerText(), "≤ 8");
     },
   );
+  await page.reload();
+});
+
+test("slow commits among fast reads need attention", async () => {
+  const commit = { transactionId: "slow", mutations: [{ key: "north/slow", put: { text: "" } }], conditions: [{ key: "north/slow", version: "1" }], attempt: 0 };
+  const headers = { Authorization: `Bearer ${config.token}` };
+  await runWithRequests("Get", { keys: ["south/a"] }, async () => {
+    runLab("fault", "slow", "link", "--link-rtt-ms", "200");
+    const finding = page.locator("#findings li", { hasText: /of the counter requests take over/ });
+    for (const deadline = Date.now() + TIMEOUT_MS; !(await finding.isVisible()); ++commit.attempt) {
+      assert.ok(Date.now() < deadline, "the page does not name the slow commits");
+      await page.request.post(`${config.sites.south[0]}/twinstore.v1.RecordService/Commit`, { headers, data: commit });
+    }
+  }).finally(() => runLab("fault", "heal", "link"));
+  await waitForText("#health", "ok");
+});
+
+test("figures of some nodes are not called the cluster's", async () => {
+  await runWithStatistics(
+    (statistics) => {
+      statistics.nodes.length = 3;
+      Object.assign(statistics.load, { commitsPerSecond: 0, hotKeys: [] });
+    },
+    async () => {
+      await waitForText("#offices", "No commits on the 3 of 6 nodes that answer");
+      await waitForText("#keys", "No key was used on the 3 of 6 nodes that answer");
+    },
+  );
+});
+
+test("an empty bar is dark in dark mode", async () => {
+  await page.emulateMedia({ colorScheme: "dark" });
+  const image = (await page.locator("#copies progress[value='0']").first().screenshot()).toString("base64");
+  await page.emulateMedia({ colorScheme: "light" });
+  const brightness = await page.evaluate(async (data) => {
+    const bitmap = await createImageBitmap(new Blob([Uint8Array.from(atob(data), (character) => character.charCodeAt(0))]));
+    const context = /** @type {OffscreenCanvasRenderingContext2D} */ (new OffscreenCanvas(bitmap.width, bitmap.height).getContext("2d"));
+    context.drawImage(bitmap, 0, 0);
+    return Math.max(...context.getImageData(bitmap.width / 2, bitmap.height / 2, 1, 1).data.slice(0, 3));
+  }, image);
+  assert.ok(brightness < 100, `the brightness is ${brightness}`);
+});
+
+test("splits are no incidents", async () => {
+  const events = ["WINNER_SET", "VOLUMES_SPLIT"].map((code) => ({ code, message: code, mapRevision: "1", timeMicros: "1" }));
+  await page.route("**/ListEvents", (route) => route.fulfill({ json: { events } }));
+  await waitForText("#incidents li", "WINNER_SET");
+  assert.doesNotMatch(await getText("#incidents"), /VOLUMES_SPLIT/);
+  await page.unrouteAll({ behavior: "wait" });
   await page.reload();
 });
 
@@ -407,6 +464,7 @@ test("a site that starts late after a blackout is not lost at the return", async
   injectNodeFaults("start", "south");
   await waitForText("#site-loss", /found at .* UTC; the site was last seen working at .*Site north is down/);
   assert.ok(parseFirstTime((await getText("#site-loss")).split("last seen")[1]) <= blackoutTime);
+  assert.match(await getText("#site-loss"), /served no counter from its loss until now/);
   runLab("fault", "start", "all");
   await waitForText("#health", "ok");
   await waitForText("#site-loss", "It caught up at");
@@ -475,6 +533,14 @@ test("the loss of the site that served for both is named", async () => {
   await waitForText("#health", "ok");
 });
 
+test("a suspended site's disks are not called missing", async () => {
+  runCommand("site", "suspend", "north");
+  await waitForText("#rebuild", "mirroring to north is suspended");
+  assert.doesNotMatch(await getText("#rebuild"), /missing disks/);
+  runCommand("site", "resume", "north");
+  await waitForText("#health", "ok");
+});
+
 test("markup in a message stays text, and a node's link is only HTTPS", async () => {
   const markup = "<img src=x><b>text</b>";
   const status = JSON.parse(runCommand("status", "--json"));
@@ -502,4 +568,5 @@ test("the page of a lost node drops its figures, and links to the other nodes", 
 test("the wait for a dead node is not called copying", async () => {
   await waitForText("#rebuild", /Waiting up to ten minutes for the missing disks to return.*\d+ replacements take only new writes/);
   assert.doesNotMatch(await getText("#rebuild"), /starting|syncing/);
+  assert.match(spawnSync("twinstore", ["status", "--config", configPath], { encoding: "utf8" }).stdout, /Repair: +0 copies syncing; \d+ replacements/);
 });
