@@ -18,6 +18,6 @@ restarted the volume empty, and that node deleted its copy when it returned.
 
 **Cost.** Each such command commits one empty map revision, and takes about 0.3 s longer; at most 1.5 s and two heartbeat intervals. Before `accept-loss`, unrelated dead disks must be declared lost too. A moved copy's space returns up to 1 s later.
 
-**Tests.** `UndetectedFailureTest`, `DestructiveCommandTest` and `RepeatedCommandTest` (planted bugs `fence_on_earlier_evidence` and `accept_loss_beside_an_absent_disk`), and in `tests/regression/`,
+**Tests.** `UndetectedFailureTest`, `DestructiveCommandTest`, `ConcurrentReplacementsLeaveTwoFailureDomains` and `RepeatedCommandTest` (planted bugs `fence_on_earlier_evidence` and `accept_loss_beside_an_absent_disk`), and in `tests/regression/`,
 `replace_fences_last_copy.py` and `accept_loss_ignores_absent_former_member.py`. The simulator's `declare_lost()` now reviews the evidence again if its code is refused, as the message advises;
 `SecondRecoveryNeedsNoEvidenceFromTheConfigsOfTheFirst` had relied on a confirmation within a millisecond.

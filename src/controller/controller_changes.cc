@@ -249,16 +249,24 @@ Result<> check_row_is_unused(const ClusterMap& map, const wire::NodeInfo& row) {
 
 Result<AdminChange> plan_change(const ClusterMap& map, const ControllerStates& states,
                                 const v1::AddControllerRequest& request, wire::ClusterSettings& settings) {
-  const Result<wire::NodeInfo> row = make_controller_row(map, request);
+  Result<wire::NodeInfo> row = make_controller_row(map, request);
   if (!row) return tl::unexpected(row.error());
+  // The cluster directory lacks an addition that was interrupted and then cancelled, so it asks for an unused
+  // id.
+  while (request.is_dry_run() && std::ranges::count(settings.removed_controllers(), row->id()) > 0)
+    row->set_id(row->id() + 1);
+  v1::ChangeResponse response;
+  response.set_node_id(row->id());
   // The command was interrupted before it had written the controller's directory.
   if (const wire::NodeInfo* existing = find_controller(settings, row->id());
       existing != nullptr && existing->SerializeAsString() == row->SerializeAsString()) {
-    return AdminChange{.description = fmt::format("Controller {} is added already", row->name())};
+    return AdminChange{.description = fmt::format("Controller {} is added already", row->name()),
+                       .response = response};
   }
   if (const Result<> unused = check_row_is_unused(map, *row); !unused) return tl::unexpected(unused.error());
   AdminChange change{.event_code = "CONTROLLER_ADDED",
-                     .description = fmt::format("Add controller {} at site {}", row->name(), request.site())};
+                     .description = fmt::format("Add controller {} at site {}", row->name(), request.site()),
+                     .response = response};
   std::set<PeerId> changing = {row->id()};
   if (!request.predecessor().empty()) {
     const Result<wire::NodeInfo*> predecessor = find_named_controller(settings, request.predecessor());

@@ -138,5 +138,21 @@ TEST_F(AdditionTest, MachineIsCheckedWholeBeforeItsFirstNodeIsAdded) {
   expect_recorded("south-m-n3", "/c");
 }
 
+TEST_F(AdditionTest, ControllerSkipsTheIdOfACancelledAddition) {
+  wire::MapUpdate removal = map.make_complete_update();
+  removal.mutable_settings()->add_removed_controllers(kFirstControllerId + 5);
+  ASSERT_TRUE(map.apply(removal));
+  const auto add_witness = [&] {
+    return add_controller_directory(
+        root, {"witness-2", "witness", "127.0.0.1:7260", "127.0.0.1:7261", "127.0.0.1:7262", "", "witness"},
+        false, [&](const v1::AddControllerRequest& request) { return call_admin("AddController", request); });
+  };
+  loses_next_reply = true;
+  EXPECT_EQ(add_witness().error().message, "the reply is lost");
+  ASSERT_TRUE(add_witness());
+  EXPECT_EQ(read_cluster_topology(root)->find_controller("witness-2")->id, kFirstControllerId + 6);
+  EXPECT_EQ(map.get_settings().controllers().rbegin()->id(), kFirstControllerId + 6);
+}
+
 }  // namespace
 }  // namespace twinstore

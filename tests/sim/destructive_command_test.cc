@@ -155,28 +155,6 @@ TEST_F(DestructiveCommandTest, AcceptLossWaitsForAFormerMemberThatNeverReported)
   for (const DiskId disk : members) get_cluster().get_disk(disk).wipe();
 }
 
-TEST_F(DestructiveCommandTest, ConcurrentReplacementsLeaveTwoFailureDomains) {
-  start_cluster(2);
-  ASSERT_TRUE(put_text("saved"));
-  const std::vector<DiskId> members = list_members();
-  drop_messages(Message::kFetch);
-  std::vector<PendingChange> changes;
-  changes.reserve(members.size());
-  for (const DiskId disk : members) changes.push_back(start_replacement(disk, 1));
-  // The nodes go on reporting the fenced disks as working.
-  const FaultId updates = hold_selected_messages([](const Message& message) {
-    return std::ranges::any_of(message.map_update().disks(),
-                               [](const auto& disk) { return !disk.fenced_uuids().empty(); });
-  });
-  EXPECT_LE(std::ranges::count_if(changes,
-                                  [&](const auto& pending) { return wait_for_change(pending).has_value(); }),
-            2);
-  get_network().remove_fault(updates);
-  for (const DiskId disk : members) {
-    if (!get_map().get_disk(disk).fenced_uuids().empty()) get_cluster().get_disk(disk).wipe();
-  }
-}
-
 TEST_F(DestructiveCommandTest, DeclareLostSelectsASplitMachineUnlessAnotherOfItsNodesWorks) {
   start_cluster({.disks_per_node = 2});
   const std::string name = get_map().get_node(1).name();
