@@ -258,11 +258,17 @@ class TransactionChecker {
       if (other->end < call.start && is_kept(*other, call.end) && !has_any_effect(other->start, call.end)) {
         if (other->reply == Reply::kAborted && call.reply != Reply::kAborted)
           return "but it had been aborted";
-        if (other->reply == Reply::kConditionFailed && call.reply != Reply::kAborted &&
+        // A lookup finds nothing of a reverted commit, and so none of the failures that it has replaced.
+        const bool may_find_reverted_commit = call.reply == Reply::kNotFound && has_any_effect(Time::min(), call.end);
+        if (other->reply == Reply::kConditionFailed && call.reply != Reply::kAborted && !may_find_reverted_commit &&
             call.response.next_attempt() < other->response.next_attempt())
           return fmt::format("but an earlier reply had nextAttempt {}", other->response.next_attempt());
       }
       if (other->start > call.end) continue;
+      // A commit ends the earlier attempts, also once it is reverted.
+      is_explained |= call.kind == Call::Kind::kCommit && call.reply == Reply::kConditionFailed &&
+                      other->kind == Call::Kind::kCommit && other->attempt == call.response.next_attempt() &&
+                      has_any_effect(other->start, call.end);
       is_explained |= call.reply == Reply::kAborted ? other->kind == Call::Kind::kAbort
                                                     : other->attempt + 1 == call.response.next_attempt() &&
                                                           may_have_failed(*other, call.end);
@@ -289,13 +295,6 @@ class TransactionChecker {
   [[nodiscard]] bool is_kept(const Call& call, Time time) const {
     // It may report another name's state.
     if (!call.key.empty()) return false;
-    // A commit replaces the failures under its own names, also when a restore brings it back for a moment.
-    const auto may_replace_failure = [&](const Model::Restore& restore) {
-      return restore.start <= time && restore.end >= call.start && overlaps_keys(restore);
-    };
-    if (call.reply == Reply::kConditionFailed && has_any_effect(Time::min(), call.end) &&
-        (transaction_.has_other_names || std::ranges::any_of(model_.restores, may_replace_failure)))
-      return false;
     return std::min(call.start, history_.calls.front()->start) + retention_ > time;
   }
 

@@ -47,7 +47,7 @@ independent model found the second and the third. An existing test of tokens sho
 - A restore blocks other writes to its range, also while it is interrupted. Without that, no state for a key would be true.
 - An outcome grows by its keys, up to 4 KiB.
 - Two commits under one name refuse both resends while both are in effect. The former chains answered both. It takes two clusters that use one id within a day, and a restore of one into the other.
-- If a restore's cluster lacks the keyspace of an outcome key, that name is not stored. Nothing can be stored in a keyspace that does not exist.
+- Nothing can be stored in a keyspace that does not exist, so a restore is [refused](../bugs/bug-K9-outcome-key-without-keyspace.md) if its cluster lacks that of an outcome key.
 - For 27 hours after an upgrade from 0.1.0, each commit reads all volumes of its keyspaces. That is the price of finding a changed request's id.
 
 ## What an independent test found

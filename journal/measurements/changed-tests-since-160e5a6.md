@@ -21,7 +21,7 @@ Most tests that only add coverage were not read. The repairs came later, and wer
 
 | Change | Reason given | Finding | State |
 |---|---|---|---|
-| The model forgets a failed attempt if the transaction was ever in effect, and has further names or overlaps a restore (`is_kept`). | The node replaces such failures. | It also disables the check that a failed attempt never commits, which is a promise. | **Not repaired.** `docs/api.md` now states the limit: a restore may forget failed attempts, so a delayed copy of one can run. |
+| The model forgets a failed attempt if the transaction was ever in effect, and has further names or overlaps a restore (`is_kept`). | The node replaces such failures. | It also disables the check that a failed attempt never commits, which is a promise. | Release 0.3.0 documented the limit. [Repaired since](../bugs/bug-K7-restore-forgets-failed-attempts.md). |
 | Drills, the audit and Python labs ran on tmpfs. | Tests stalled each other through the shared disk. | A sync takes no time there, so fewer writes are unsynced at a power loss. | Repaired: `chaos`, `resync`, `report-totals` and the audit inject power losses, and use the real disk again. A trial there with five labs on 4 CPUs had failed `chaos` on its success rate and the audit once for too short a history; CTest reserves more CPUs for them. |
 | `SlowSiteIsComparedWithTheOtherSite` was deleted. | A site is now judged as a whole. | The new rule is approved, but its unit tests set only the queue delay, and the bound went from 1.5 s to 6 s. | **Repaired** by `SiteWithSlowSyncsIsSuspendedWithinFourSeconds`, with the old sync latency of 400 ms. |
 | `concurrent_calls_ignore_live_url` became a test with a mock pool. | It failed on a busy machine. | It had 6 URLs instead of 47, and 30 s instead of 3 s. | **Repaired** with the old values. It uses the real clock; 20 runs took 0.99 to 1.07 s at a load average of 220 on 32 CPUs. |

@@ -36,6 +36,8 @@ struct RestoreOptions {
   // The caller adds those that the cluster lacks, after compare_backup() has taken them as empty. Records of
   // any other missing keyspace fail the restore.
   std::set<std::string, std::less<>> added_keyspaces;
+  // No application will resend a transaction from before the backup.
+  bool has_no_pending_resends = false;
   // If set, runs just before keys take writes again, with the id of their restore. A run without any restore
   // calls it once, with an empty id.
   std::function<Result<>(const std::string& restore_id)> prepare_service;

@@ -204,7 +204,7 @@ Result<int> restore_source(BlockingClient& client, const RestoreSource& source,
                            const BackupArguments& arguments, const ClientArguments& client_arguments) {
   const CallOptions options = client_arguments.get_call_options();
   const BackupObserver observer = make_backup_observer();
-  RestoreOptions restore_options;
+  RestoreOptions restore_options{.has_no_pending_resends = arguments.has_no_pending_resends};
   std::optional<ConfigurationRestorer> configuration;
   if (arguments.restores_configuration) {
     if (source.repository == nullptr || !source.repository->get_catalog().has_configuration()) {
@@ -350,7 +350,7 @@ void add_backup_commands(CLI::App& app) {
       ->check(CLI::IsMember(modes))
       ->default_str("refuse");
   restore->add_flag("--no-pending-resends", arguments->has_no_pending_resends,
-                    "For a format 2 backup: no application will resend a transaction from before it");
+                    "No application will resend a transaction from before it");
   restore->add_flag("--dry-run", arguments->is_dry_run,
                     "Only verify the backup and compare it with the cluster");
   set_action(*restore, [arguments,

@@ -36,6 +36,7 @@ Verdict judge_outcome(const std::string& cell_id, const wire::StoredOutcome& out
   }
   if (request == nullptr) return {state, outcome, cell_id};
   if (allows_attempt(outcome, request->attempt())) return {};
+  if (state == NameState::kFree) return make_ended_verdict(outcome.attempt() - 1);
   if (state == NameState::kCommitted && !has_same_mutations) return make_changed_verdict(cell_id, outcome);
   if (state == NameState::kFailed &&
       (outcome.attempt() != request->attempt() || outcome.request_hash() != request->request_hash()))

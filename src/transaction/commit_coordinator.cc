@@ -296,7 +296,6 @@ void CommitCoordinator::append_record(Transaction& transaction) {
   } else {
     *record.mutable_outcome() = transaction.plan->outcome();
     record.set_author(transaction.plan->author());
-    record.mutable_outcome()->clear_attempt();
     record.mutable_outcome()->clear_request_hash();
     v1::CommitResponse& response = *record.mutable_outcome()->mutable_response() =
         std::move(transaction.response);

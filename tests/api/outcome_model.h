@@ -392,7 +392,6 @@ class OutcomeModel {
     } else {
       response.set_outcome(v1::OUTCOME_COMMITTED);
       response.set_version(version_);
-      outcome.clear_attempt();
       outcome.clear_request_hash();
       apply_mutations(request, version_);
     }

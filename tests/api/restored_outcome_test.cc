@@ -24,6 +24,28 @@ TEST_F(RestoredOutcomeTest, NameIsFreeOnlyIfAllItsWritesWereReverted) {
   EXPECT_EQ(cluster_.commit_count, 6);
 }
 
+TEST_F(RestoredOutcomeTest, FailedAttemptNeverCommitsAfterARestore) {
+  const auto empty_backup = cluster_.create_backup();
+  const auto send_attempt = [&](uint32_t attempt, Timestamp expected_version) {
+    v1::CommitRequest request = make_helper_request("id", {"north/license"}, {"north/fee"}, 1, attempt);
+    request.mutable_conditions(0)->set_version(expected_version);
+    return cluster_.commit(request).value();
+  };
+  ASSERT_EQ(send_attempt(1, OutcomeModel::kStaleVersion).next_attempt(), 2);
+  ASSERT_EQ(send_attempt(2, 0).outcome(), v1::OUTCOME_COMMITTED);
+  const auto backup = cluster_.create_backup();
+  cluster_.restore_backup(empty_backup, "");
+  EXPECT_EQ(send_attempt(1, 0).next_attempt(), 2);
+
+  // A restore brings the commit back over a later failure, and another reverts it again.
+  ASSERT_EQ(send_attempt(2, OutcomeModel::kStaleVersion).next_attempt(), 3);
+  cluster_.restore_backup(backup, "");
+  cluster_.restore_backup(empty_backup, "");
+  EXPECT_EQ(send_attempt(2, 0).next_attempt(), 3);
+  EXPECT_EQ(cluster_.commit_count, 1);
+  EXPECT_EQ(send_attempt(3, 0).outcome(), v1::OUTCOME_COMMITTED);
+}
+
 TEST_F(RestoredOutcomeTest, RestoreOfOtherKeysLeavesACommitCertain) {
   const auto backup = cluster_.create_backup();
   ASSERT_EQ(commit(make_helper_request("id", {"north/a/license"}, {"north/a/fee"})), kCommitted);

@@ -205,6 +205,20 @@ class RestoreResendTest(LabTestCase):
         outcome = target.get_transaction(transaction_id, keys[2])
         self.assertEqual(outcome and outcome.version, versions[2])
 
+    def test_cluster_must_have_the_keyspace_of_an_outcome_key(self) -> None:
+        self.run_command("keyspace add receipts --volumes 1")
+        mutations = [{"key": "north/named/fee", "add": {"delta": 5}}]
+        request = json.dumps({"transactionId": "named", "outcomeKey": "receipts/1", "mutations": mutations})
+        self.run_command("commit -", stdin=request)
+        self.run_command("backup create named north/named/")
+        restore = f"backup restore named {self.new_cluster}"
+        self.assertIn("keyspace add receipts", self.run_command(restore, exit_code=1))
+        self.run_command(f"{restore} --no-pending-resends --dry-run")
+        self.run_command(f"keyspace add receipts --volumes 1 {self.new_cluster}")
+        self.run_command(restore)
+        self.run_command(f"commit - {self.new_cluster}", stdin=request)
+        self.assertEqual(self.get_integer("north/named/fee", self.new_cluster), 5)
+
     def test_backup_after_a_restore(self) -> None:
         self.create_backup_between_adds("twice")
         self.run_command("backup restore twice --existing replace")

@@ -87,7 +87,6 @@ class DirectCommitter::Call final : public LockRequest {
     stage_ = Stage::kLogged;
     has_voted = true;
     wire::StoredOutcome& outcome = *plan_.mutable_outcome();
-    outcome.clear_attempt();
     outcome.clear_request_hash();
     v1::CommitResponse& response = *outcome.mutable_response();
     response.set_outcome(v1::OUTCOME_COMMITTED);
