@@ -259,9 +259,10 @@ class TransactionChecker {
         if (other->reply == Reply::kAborted && call.reply != Reply::kAborted)
           return "but it had been aborted";
         // A lookup finds nothing of a reverted commit, and so none of the failures that it has replaced.
-        const bool may_find_reverted_commit = call.reply == Reply::kNotFound && has_any_effect(Time::min(), call.end);
-        if (other->reply == Reply::kConditionFailed && call.reply != Reply::kAborted && !may_find_reverted_commit &&
-            call.response.next_attempt() < other->response.next_attempt())
+        const bool may_find_reverted_commit =
+            call.reply == Reply::kNotFound && has_any_effect(Time::min(), call.end);
+        if (other->reply == Reply::kConditionFailed && call.reply != Reply::kAborted &&
+            !may_find_reverted_commit && call.response.next_attempt() < other->response.next_attempt())
           return fmt::format("but an earlier reply had nextAttempt {}", other->response.next_attempt());
       }
       if (other->start > call.end) continue;

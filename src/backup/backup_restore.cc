@@ -143,8 +143,8 @@ Result<> check_finished_keys(const RestorePlan& plan, ExistingRecords existing,
                            : fmt::format("finished, and this run would change {} records", change_count));
 }
 
-// Fails if the restore of `range` brings a write of a commit whose outcome key the cluster cannot store. Once that
-// keyspace was added, a resend would find no outcome.
+// Fails if the restore of `range` brings a write of a commit whose outcome key the cluster cannot store. Once
+// that keyspace was added, a resend would find no outcome.
 Result<> check_outcome_keyspaces(const wire::StoredOutcome& outcome, const KeyRange& range,
                                  const std::function<bool(const std::string&)>& has_keyspace) {
   const auto check_commit = [&](const wire::StoredOutcome& commit) -> Result<> {
@@ -154,14 +154,16 @@ Result<> check_outcome_keyspaces(const wire::StoredOutcome& outcome, const KeyRa
       return span.state != kReverted && !span.keys.intersect(range).is_empty();
     };
     if (has_keyspace(keyspace) || std::ranges::none_of(decode_spans(commit), is_restored)) return {};
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "a transaction in the backup has its outcome key in keyspace {0}, which the cluster lacks, so a "
-                      "resend could apply again. Create it with `twinstore keyspace add {0} --volumes N`, or have the "
-                      "applications discard their unanswered transactions, and add --no-pending-resends",
-                      keyspace);
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "a transaction in the backup has its outcome key in keyspace {0}, which the cluster lacks, so a "
+        "resend could apply again. Create it with `twinstore keyspace add {0} --volumes N`, or have the "
+        "applications discard their unanswered transactions, and add --no-pending-resends",
+        keyspace);
   };
   Result<> checked = check_commit(outcome);
-  for (const wire::StoredOutcome& other : outcome.other_commits()) checked = checked.and_then([&] { return check_commit(other); });
+  for (const wire::StoredOutcome& other : outcome.other_commits())
+    checked = checked.and_then([&] { return check_commit(other); });
   return checked;
 }
 
@@ -224,9 +226,10 @@ Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options
                         quote_text(cell.key()));
     has_old_outcomes = has_old_outcomes || (is_old_outcome(*outcome) && is_committed(*outcome));
     if (restore_options.has_no_pending_resends) return {};
-    return check_outcome_keyspaces(*outcome, KeyRange::from_bounds(source.description), [&](const std::string& name) {
-      return plan->volume_counts.contains(name) || restore_options.added_keyspaces.contains(name);
-    });
+    return check_outcome_keyspaces(
+        *outcome, KeyRange::from_bounds(source.description), [&](const std::string& name) {
+          return plan->volume_counts.contains(name) || restore_options.added_keyspaces.contains(name);
+        });
   };
   Result<> verified;
   for (const auto& [keyspace, volume_count] : source.volume_counts) {

@@ -13,7 +13,9 @@ constexpr size_t kRandomByteCount = 3;
 Result<Timestamp> read_cluster_version(BlockingClient& client, CallOptions options,
                                        const std::string& prefix) {
   const Result<Timestamp> version = client.read_current_version(prefix, options);
-  return version == Timestamp{0} && !prefix.empty() ? client.read_current_version("", options) : version;
+  // The keyspace may not exist yet.
+  const bool has_volumes = version ? *version != 0 : is_transient(version.error());
+  return !has_volumes && !prefix.empty() ? client.read_current_version("", options) : version;
 }
 
 Result<OwnedMarker> OwnedMarker::create(const Repository& repository, Timestamp retained_version,

@@ -119,7 +119,9 @@ bool restore_commit(std::optional<wire::StoredOutcome>& cell, wire::StoredOutcom
   commits.erase(std::remove_if(commits.begin() + 1, commits.end(), is_needless), commits.end());
   const bool is_aborted = cell && cell->is_aborted();
   // The attempts that have ended in this cell stay ended, should a later restore revert its commits.
-  const uint32_t min_attempt = !cell || is_old_outcome(*cell) ? 0 : cell->attempt() + (get_name_state(*cell) == NameState::kFailed ? 1 : 0);
+  const uint32_t min_attempt = !cell || is_old_outcome(*cell)
+                                   ? 0
+                                   : cell->attempt() + (get_name_state(*cell) == NameState::kFailed ? 1 : 0);
   cell.emplace(combine_commits(std::move(commits))).set_is_aborted(is_aborted);
   cell->set_attempt(std::max(cell->attempt(), min_attempt));
   return true;

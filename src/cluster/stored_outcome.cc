@@ -193,7 +193,8 @@ NameState get_name_state(const wire::StoredOutcome& outcome) {
 bool allows_attempt(const wire::StoredOutcome& outcome, uint32_t attempt) {
   const NameState state = get_name_state(outcome);
   // A commit has replaced the failures of the attempts before its own.
-  return (state == NameState::kFree && attempt >= outcome.attempt()) || (state == NameState::kFailed && attempt > outcome.attempt());
+  return (state == NameState::kFree && attempt >= outcome.attempt()) ||
+         (state == NameState::kFailed && attempt > outcome.attempt());
 }
 
 }  // namespace twinstore

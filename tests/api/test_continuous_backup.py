@@ -9,6 +9,7 @@ import subprocess
 import unittest
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from backup_test_case import BackupTestCase, wait_until
 from twinstore import Add, Change, Client, ClientConfig, Delete, Mutation, Put, TwinstoreError
@@ -279,10 +280,21 @@ class ContinuousBackupTest(BackupTestCase):
         self.assertTrue(has_finding())
         self.run_command("backup forget aged")
 
+    def create_location_without_room_for_bases(self, name: str) -> Path:
+        """Returns a backup of north/`name`/ that has a catalog, and files in place of its first bases' directories."""
+        location = self.directory / name
+        while not (location / "catalog").exists() or any(location.glob("base-*")):
+            shutil.rmtree(location, ignore_errors=True)
+            self.run_program("sh", "-c", f"twinstore backup forget {name}; true")
+            follower = self.start_follower(f"{name} north/{name}/ --name {name}")
+            wait_until((location / "catalog").exists, "the catalog exists")
+            self.stop_follower(follower)
+        for index in range(1, 10):
+            (location / f"base-{index:010}").touch()
+        return location
+
     def test_backup_falls_behind_while_its_first_base_fails(self) -> None:
-        location = self.directory / "failing"
-        location.mkdir()
-        (location / "base-0000000001").touch()
+        self.create_location_without_room_for_bases("failing")
         errors = self.start_follower_with_pipe("failing north/failing/ --name failing")
         failures = (line for line in errors if b"Not a directory" in line)
         next(failures)
@@ -294,9 +306,7 @@ class ContinuousBackupTest(BackupTestCase):
         self.assertLess(int(backups["failing"]["savedVersion"]), version)
 
     def test_restarts_do_not_hide_a_first_base_that_fails(self) -> None:
-        location = self.directory / "restarted"
-        location.mkdir()
-        (location / "base-0000000001").touch()
+        location = self.create_location_without_room_for_bases("restarted")
         saved_versions = set()
         for _ in range(3):
             self.client.commit([Add("north/restarted/a", 1)])
