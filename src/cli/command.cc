@@ -11,6 +11,7 @@
 #include "cli/option_values.h"
 #include "cli/termination.h"
 #include "common/version.h"
+#include "net/process_host.h"
 
 namespace twinstore {
 namespace {
@@ -79,6 +80,8 @@ void set_action(CLI::App& command, std::function<Result<int>()> action) {
 
 int run_command_line(int argument_count, char** arguments) {
   reserve_standard_descriptors();
+  // A backup has a connection and a file for each of its partitions.
+  raise_open_file_limit();
   CLI::App app("Twinstore: a transactional record store mirrored across two sites.", "twinstore");
   app.set_version_flag("--version", "twinstore " + get_version());
   app.require_subcommand(1);

@@ -19,11 +19,20 @@ struct BlockingClient::State {
   uint32_t node_affinity = static_cast<uint32_t>(loop.generate_random());
 };
 
-Result<std::unique_ptr<BlockingClient>> BlockingClient::create(ClientConfig config, ClientOptions options) {
+Result<std::unique_ptr<BlockingClient>> BlockingClient::create(
+    ClientConfig config, ClientOptions options, std::optional<size_t> max_connections_per_node) {
   auto tls = TlsContext::load(TlsRole::kHttpClient, {.ca_file = config.ca_file, .crl_file = config.crl_file});
   if (!tls) return tl::unexpected(tls.error());
-  auto state = std::make_unique<State>();
-  state->http_client = make_http_client(state->loop, *tls);
+  std::unique_ptr<State> state;
+  try {
+    state = std::make_unique<State>();
+  } catch (const std::runtime_error& error) {
+    // Asio throws if the process has no free descriptor.
+    return make_error(ErrorCode::kResourceExhausted, "cannot create a client: {}", error.what());
+  }
+  HttpClientOptions http_options;
+  if (max_connections_per_node) http_options.max_connections_per_origin = *max_connections_per_node;
+  state->http_client = make_http_client(state->loop, *tls, http_options);
   state->client =
       std::make_unique<Client>(state->loop, *state->http_client, std::move(config), std::move(options));
   state->thread = std::thread([&loop = state->loop] { loop.run(); });

@@ -24,7 +24,10 @@ class BlockingClient {
   // For `release_snapshot`, whose failure only lets the snapshot expire.
   static constexpr Duration kReleaseTimeout = std::chrono::seconds(1);
 
-  static Result<std::unique_ptr<BlockingClient>> create(ClientConfig config, ClientOptions options = {});
+  // Beyond `max_connections_per_node`, requests to a node wait for a free connection.
+  static Result<std::unique_ptr<BlockingClient>> create(
+      ClientConfig config, ClientOptions options = {},
+      std::optional<size_t> max_connections_per_node = std::nullopt);
   // For the simulator: uses `client`, whose event loop the caller runs.
   explicit BlockingClient(Client& client);
   ~BlockingClient();

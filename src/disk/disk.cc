@@ -5,19 +5,31 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "disk/aligned_buffer.h"
 
 namespace twinstore {
 namespace {
 
 namespace fs = std::filesystem;
+using Lease = DescriptorCache::Lease;
 
 constexpr int kBlockReadAttemptCount = 3;
 constexpr size_t kMaxOtherFileCount = 4;
+// How long an operation waits for a free descriptor. The budget leaves some, so the cause is outside the
+// process.
+constexpr Duration kDescriptorTimeout = 60s;
+constexpr Duration kDescriptorRetryDelay = 10ms;
+
+ErrorCode get_error_code(int number) {
+  if (number == EMFILE || number == ENFILE) return ErrorCode::kResourceExhausted;
+  return number == ENOENT ? ErrorCode::kNotFound : ErrorCode::kUnavailable;
+}
 
 tl::unexpected<Error> make_io_error(std::string_view verb, const std::string& path, int number = errno) {
-  return make_error(number == ENOENT ? ErrorCode::kNotFound : ErrorCode::kUnavailable, "cannot {} {}: {}",
-                    verb, path, std::generic_category().message(number));
+  return make_error(get_error_code(number), "cannot {} {}: {}", verb, path,
+                    std::generic_category().message(number));
 }
 
 // Linux reports a medium error as EIO, or for direct I/O as ENODATA, and a failed integrity check as EILSEQ.
@@ -74,10 +86,20 @@ int64_t get_size_or_zero(const fs::path& path) {
 
 }  // namespace
 
-DiskFile::DiskFile(Disk& disk, std::string path, int descriptor, uint64_t inode, uint64_t size)
-    : disk_(disk), path_(std::move(path)), descriptor_(descriptor), inode_(inode), size_(size) {}
+DiskFile::DiskFile(Disk& disk, std::string path, std::shared_ptr<DescriptorCache::File> file, uint64_t inode,
+                   uint64_t size)
+    : disk_(disk), path_(std::move(path)), file_(std::move(file)), inode_(inode), size_(size) {}
 
-DiskFile::~DiskFile() { ::close(descriptor_); }
+Result<Lease> DiskFile::acquire_descriptor() const {
+  auto lease = disk_.descriptors_.acquire_descriptor(file_);
+  if (!lease) return make_io_error("reopen", path_, lease.error().value());
+  return std::move(*lease);
+}
+
+Result<> DiskFile::perform_io(IoKind kind, size_t byte_count,
+                              absl::FunctionRef<Result<>(const Lease&)> operation) const {
+  return disk_.perform_io(kind, byte_count, [&] { return acquire_descriptor().and_then(operation); });
+}
 
 Result<size_t> DiskFile::read(uint64_t offset, std::span<char> buffer, size_t* unreadable_count) const {
   size_t total = 0;
@@ -113,9 +135,9 @@ Result<size_t> DiskFile::read_once(uint64_t offset, std::span<char> buffer) cons
                                   faults.unreadable_offset >= offset &&
                                   faults.unreadable_offset < offset + buffer.size();
   ssize_t count = 0;
-  TWINSTORE_TRY_IO(disk_.scheduler_.perform(IoKind::kRead, buffer.size(), [&]() -> Result<> {
+  TWINSTORE_TRY_IO(perform_io(IoKind::kRead, buffer.size(), [&](const Lease& lease) -> Result<> {
     if (has_injected_error) return make_read_error(path_, offset, EIO);
-    count = TEMP_FAILURE_RETRY(::pread(descriptor_, buffer.data(), buffer.size(), offset));
+    count = TEMP_FAILURE_RETRY(::pread(*lease, buffer.data(), buffer.size(), offset));
     if (count < 0) return make_read_error(path_, offset);
     return {};
   }));
@@ -137,6 +159,7 @@ Result<size_t> DiskFile::read_block(uint64_t offset, std::span<char> buffer) con
 Result<> DiskFile::read_other_file() const {
   std::vector<std::string> paths;
   TWINSTORE_TRY_IO(disk_.access_metadata("list", disk_.directory_, [&](std::error_code& error) {
+    paths.clear();
     fs::recursive_directory_iterator entry(disk_.directory_, fs::directory_options::skip_permission_denied,
                                            error);
     for (; !error && entry != end(entry) && paths.size() < kMaxOtherFileCount; entry.increment(error)) {
@@ -161,9 +184,10 @@ Result<> DiskFile::write(IoKind kind, uint64_t offset, std::string_view data) {
       return make_io_error("write", path_, ENOSPC);
     }
   }
-  return disk_.scheduler_.perform(kind, data.size(), [&]() -> Result<> {
+  return perform_io(kind, data.size(), [&](const Lease& lease) -> Result<> {
+    if (kind != IoKind::kSync) write_lease_ = lease;
     while (!data.empty()) {
-      const ssize_t count = TEMP_FAILURE_RETRY(::pwrite(descriptor_, data.data(), data.size(), offset));
+      const ssize_t count = TEMP_FAILURE_RETRY(::pwrite(*lease, data.data(), data.size(), offset));
       if (count < 0) return make_io_error("write", path_);
       data.remove_prefix(count);
       offset += count;
@@ -187,34 +211,36 @@ Result<> DiskFile::append(std::string_view data) {
 Result<> DiskFile::write_back(uint64_t offset, uint64_t size) {
   if (disk_.mode_ != DiskMode::kReal) return {};
   TWINSTORE_TRY_IO(write_back_result_);
-  return write_back_result_ = disk_.scheduler_.perform(IoKind::kMetadata, 0, [&]() -> Result<> {
-    constexpr unsigned kFlags =
-        SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
-    if (::sync_file_range(descriptor_, offset, size, kFlags) == 0) return {};
-    return make_io_error("write back", path_);
-  });
+  return write_back_result_ = perform_io(IoKind::kMetadata, 0, [&](const Lease& lease) -> Result<> {
+           constexpr unsigned kFlags =
+               SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+           if (::sync_file_range(*lease, offset, size, kFlags) == 0) return {};
+           return make_io_error("write back", path_);
+         });
 }
 
 void DiskFile::evict_pages(uint64_t offset, uint64_t size) const {
-  ::posix_fadvise(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_DONTNEED);
+  if (const Result<Lease> lease = acquire_descriptor())
+    ::posix_fadvise(**lease, static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_DONTNEED);
 }
 
 Result<> DiskFile::truncate(uint64_t size) {
-  return disk_.scheduler_.perform(IoKind::kMetadata, 0, [&]() -> Result<> {
-    if (::ftruncate(descriptor_, static_cast<off_t>(size)) != 0) return make_io_error("truncate", path_);
+  return perform_io(IoKind::kMetadata, 0, [&](const Lease& lease) -> Result<> {
+    write_lease_ = lease;
+    if (::ftruncate(*lease, static_cast<off_t>(size)) != 0) return make_io_error("truncate", path_);
     disk_.used_bytes_ -= static_cast<int64_t>(std::exchange(size_, size) - size);
     return {};
   });
 }
 
 Result<> DiskFile::punch_hole(ByteRange range) {
-  return disk_.scheduler_.perform(IoKind::kMetadata, 0, [&]() -> Result<> {
+  return perform_io(IoKind::kMetadata, 0, [&](const Lease& lease) -> Result<> {
     struct stat before{};
     struct stat after{};
-    if (::fstat(descriptor_, &before) != 0 ||
-        ::fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(range.offset),
+    if (::fstat(*lease, &before) != 0 ||
+        ::fallocate(*lease, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(range.offset),
                     static_cast<off_t>(range.size)) != 0 ||
-        ::fstat(descriptor_, &after) != 0) {
+        ::fstat(*lease, &after) != 0) {
       return errno == EOPNOTSUPP ? Result<>() : make_io_error("punch a hole into", path_);
     }
     disk_.used_bytes_ -= get_hole_bytes(after) - get_hole_bytes(before);
@@ -224,10 +250,11 @@ Result<> DiskFile::punch_hole(ByteRange range) {
 
 Result<> DiskFile::sync() {
   TWINSTORE_TRY_IO(write_back_result_);
-  TWINSTORE_TRY_IO(disk_.scheduler_.perform(IoKind::kSync, 0, [&]() -> Result<> {
-    if (disk_.mode_ != DiskMode::kReal || ::fsync(descriptor_) == 0) return {};
+  TWINSTORE_TRY_IO(perform_io(IoKind::kSync, 0, [&](const Lease& lease) -> Result<> {
+    if (disk_.mode_ != DiskMode::kReal || ::fsync(*lease) == 0) return {};
     return make_io_error("sync", path_);
   }));
+  write_lease_.reset();
   return disk_.unsynced_writes_.remove_file(path_);
 }
 
@@ -240,16 +267,31 @@ Result<> DiskFile::write_synced(uint64_t offset, std::string_view data) {
 }
 
 Result<> DiskFile::lock_exclusively() {
-  if (::flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return {};
-  if (errno != EWOULDBLOCK) return make_io_error("lock", path_);
-  return make_error(ErrorCode::kFailedPrecondition, "{} is in use by another process or disk id", path_);
+  return perform_io(IoKind::kMetadata, 0, [&](const Lease& lease) -> Result<> {
+    lock_lease_ = lease;
+    if (::flock(*lease, LOCK_EX | LOCK_NB) == 0) return {};
+    if (errno != EWOULDBLOCK) return make_io_error("lock", path_);
+    return make_error(ErrorCode::kFailedPrecondition, "{} is in use by another process or disk id", path_);
+  });
 }
 
-Disk::Disk(fs::path directory, DiskMode mode, bool enable_fault_injection)
+Disk::Disk(fs::path directory, DiskMode mode, bool enable_fault_injection, size_t descriptor_count)
     : directory_(std::move(directory)),
       mode_(mode),
       enable_fault_injection_(enable_fault_injection),
-      scheduler_(mode) {}
+      scheduler_(mode),
+      descriptors_(descriptor_count) {}
+
+Result<> Disk::perform_io(IoKind kind, size_t byte_count, absl::FunctionRef<Result<>()> operation) {
+  for (Duration waited{};; waited += kDescriptorRetryDelay) {
+    Result<> result = scheduler_.perform(kind, byte_count, operation);
+    if (result || result.error().code != ErrorCode::kResourceExhausted) return result;
+    if (waited >= kDescriptorTimeout)
+      return make_error(ErrorCode::kUnavailable, "{}", result.error().message);
+    descriptors_.close_idle_descriptors(0);
+    if (waited != Duration{}) std::this_thread::sleep_for(kDescriptorRetryDelay);
+  }
+}
 
 Result<> Disk::pin_directory() {
   pinned_inode_ = 0;
@@ -276,25 +318,17 @@ Result<> Disk::check_pinned_directory() const {
 Result<std::unique_ptr<DiskFile>> Disk::open_file(const std::string& path, FileAccess access) {
   int flags = get_open_flags(access) | O_CLOEXEC;
   if (mode_ != DiskMode::kReal) flags &= ~(O_DIRECT | O_DSYNC);
+  if (are_writes_refused_ && (flags & O_ACCMODE) != O_RDONLY) return make_io_error("write", path, EROFS);
   const bool is_truncated = (flags & O_TRUNC) != 0;
   std::unique_ptr<DiskFile> file;
-  TWINSTORE_TRY_IO(scheduler_.perform(IoKind::kMetadata, 0, [&]() -> Result<> {
+  TWINSTORE_TRY_IO(perform_io(IoKind::kMetadata, 0, [&]() -> Result<> {
     TWINSTORE_TRY_IO(check_pinned_directory());
-    if (is_truncated) used_bytes_ -= get_size_or_zero(path);
-    int descriptor = ::open(path.c_str(), flags, S_IRUSR | S_IWUSR);
-    // tmpfs before Linux 6.6 rejects O_DIRECT. Durability depends only on O_DSYNC.
-    if (descriptor < 0 && errno == EINVAL) {
-      descriptor = ::open(path.c_str(), flags & ~O_DIRECT, S_IRUSR | S_IWUSR);
-    }
-    if (descriptor < 0) return make_io_error("open", path);
-    // By now `path` may be deleted or name another file.
+    const int64_t truncated_bytes = is_truncated ? get_size_or_zero(path) : 0;
     struct stat attributes{};
-    if (::fstat(descriptor, &attributes) != 0) {
-      const int number = errno;
-      ::close(descriptor);
-      return make_io_error("measure", path, number);
-    }
-    file = std::make_unique<DiskFile>(*this, path, descriptor, attributes.st_ino, attributes.st_size);
+    auto opened = descriptors_.open_file(path, flags, attributes);
+    if (!opened) return make_io_error("open", path, opened.error().value());
+    used_bytes_ -= truncated_bytes;
+    file = std::make_unique<DiskFile>(*this, path, std::move(*opened), attributes.st_ino, attributes.st_size);
     return {};
   }));
   if (is_truncated) TWINSTORE_TRY_IO(unsynced_writes_.remove_file(path));
@@ -303,7 +337,7 @@ Result<std::unique_ptr<DiskFile>> Disk::open_file(const std::string& path, FileA
 
 Result<> Disk::access_metadata(std::string_view verb, const std::string& path,
                                absl::FunctionRef<void(std::error_code&)> operation) {
-  return scheduler_.perform(IoKind::kMetadata, 0, [&]() -> Result<> {
+  return perform_io(IoKind::kMetadata, 0, [&]() -> Result<> {
     TWINSTORE_TRY_IO(check_pinned_directory());
     std::error_code error;
     operation(error);
@@ -313,8 +347,9 @@ Result<> Disk::access_metadata(std::string_view verb, const std::string& path,
 }
 
 Result<> Disk::remove_file(const std::string& path) {
-  TWINSTORE_TRY_IO(
-      access_metadata("remove", path, [&](std::error_code& error) { unlink_file(path, error); }));
+  TWINSTORE_TRY_IO(access_metadata("remove", path, [&](std::error_code& error) {
+    descriptors_.change_path(path, error, [&] { unlink_file(path, error); });
+  }));
   return unsynced_writes_.remove_file(path);
 }
 
@@ -327,8 +362,11 @@ void Disk::unlink_file(const std::string& path, std::error_code& error) {
 
 Result<> Disk::rename_file(const std::string& source, const std::string& target) {
   TWINSTORE_TRY_IO(access_metadata("rename", source, [&](std::error_code& error) {
-    used_bytes_ -= get_size_or_zero(target);
-    fs::rename(source, target, error);
+    const int64_t replaced_bytes = get_size_or_zero(target);
+    descriptors_.change_path(source, error, [&] {
+      descriptors_.change_path(target, error, [&] { fs::rename(source, target, error); });
+    });
+    if (!error) used_bytes_ -= replaced_bytes;
   }));
   unsynced_writes_.rename_file(source, target);
   return {};
@@ -395,8 +433,10 @@ Result<> Disk::remove_directory(const std::string& path) {
          entry.increment(error)) {
       if (entry->is_regular_file(error)) files.push_back(entry->path());
     }
-    for (size_t index = 0; !error && index < files.size(); ++index) unlink_file(files[index], error);
-    if (!error) fs::remove_all(path, error);
+    descriptors_.change_path(path, error, [&] {
+      for (size_t index = 0; !error && index < files.size(); ++index) unlink_file(files[index], error);
+      if (!error) fs::remove_all(path, error);
+    });
   });
 }
 
@@ -407,6 +447,7 @@ Result<> Disk::sync_directory(const std::string& path) {
 Result<std::vector<std::string>> Disk::list_directory(const std::string& path) {
   std::vector<std::string> names;
   TWINSTORE_TRY_IO(access_metadata("list", path, [&](std::error_code& error) {
+    names.clear();
     for (fs::directory_iterator entry(path, error), end; !error && entry != end; entry.increment(error)) {
       names.push_back(entry->path().filename());
     }
@@ -427,6 +468,7 @@ Result<uint64_t> Disk::measure_usage() {
 Result<uint64_t> Disk::measure_directory(const std::string& path) {
   uint64_t total_bytes = 0;
   TWINSTORE_TRY_IO(access_metadata("measure", path, [&](std::error_code& error) {
+    total_bytes = 0;
     if (!fs::exists(path, error)) return;
     fs::recursive_directory_iterator entry(path, fs::directory_options::skip_permission_denied, error);
     for (; !error && entry != end(entry); entry.increment(error))

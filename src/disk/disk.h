@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "disk/descriptor_cache.h"
 #include "disk/io_scheduler.h"
 #include "disk/unsynced_writes.h"
 
@@ -53,15 +54,19 @@ struct FileSize {
   uint64_t inode = 0;
 };
 
+// Half of the usual soft limit on open files.
+inline constexpr size_t kDefaultDescriptorCount = 512;
+
 class Disk;
 
-// An open file, which must not outlive its Disk. Only read() is thread-safe.
+// An open file, which must not outlive its Disk. Only read() is thread-safe. It is sure to occupy a
+// descriptor only while it has unsynced writes or a lock; see DescriptorCache.
 class DiskFile {
  public:
-  DiskFile(Disk& disk, std::string path, int descriptor, uint64_t inode, uint64_t size);
+  DiskFile(Disk& disk, std::string path, std::shared_ptr<DescriptorCache::File> file, uint64_t inode,
+           uint64_t size);
   DiskFile(const DiskFile&) = delete;
   DiskFile& operator=(const DiskFile&) = delete;
-  ~DiskFile();
 
   // Returns the number of bytes read, which is short only at the end of the file.
   //
@@ -95,10 +100,17 @@ class DiskFile {
   // Succeeds if the device returns the first block of some other file.
   Result<> read_other_file() const;
   Result<> write(IoKind kind, uint64_t offset, std::string_view data);
+  Result<DescriptorCache::Lease> acquire_descriptor() const;
+  // Schedules `operation`, and passes it the file's descriptor.
+  Result<> perform_io(IoKind kind, size_t byte_count,
+                      absl::FunctionRef<Result<>(const DescriptorCache::Lease&)> operation) const;
 
   Disk& disk_;
   std::string path_;
-  int descriptor_;
+  std::shared_ptr<DescriptorCache::File> file_;
+  // From a change until its sync, because Linux may not report a write error to a later descriptor.
+  DescriptorCache::Lease write_lease_;
+  DescriptorCache::Lease lock_lease_;
   uint64_t inode_;
   uint64_t size_ = 0;
   // Linux reports a write error once, so a later fsync() would succeed.
@@ -109,7 +121,9 @@ class DiskFile {
 // methods are thread-safe, and all but the getters and set_faults() block. A missing file is kNotFound.
 class Disk {
  public:
-  Disk(std::filesystem::path directory, DiskMode mode, bool enable_fault_injection);
+  // `descriptor_count` is the capacity of its DescriptorCache.
+  Disk(std::filesystem::path directory, DiskMode mode, bool enable_fault_injection,
+       size_t descriptor_count = kDefaultDescriptorCount);
 
   // Creates the disk's directory if it is missing. Until the next call, an operation on a path fails once
   // the directory's path leads elsewhere, as after a mount or an unmount.
@@ -142,12 +156,16 @@ class Disk {
   [[nodiscard]] Duration get_io_stall() const { return scheduler_.get_stall(); }
   [[nodiscard]] DiskFaults get_faults() const { return scheduler_.get_faults(); }
   void set_faults(const DiskFaults& faults) { scheduler_.set_faults(faults); }
+  // Afterwards no file can be opened for writing.
+  void refuse_writes() { are_writes_refused_ = true; }
   // Afterwards every operation fails.
   void discard_unsynced_writes() { unsynced_writes_.discard(scheduler_); }
 
  private:
   friend class DiskFile;
 
+  // Schedules `operation`, and repeats it while the process or the system has no free descriptor.
+  Result<> perform_io(IoKind kind, size_t byte_count, absl::FunctionRef<Result<>()> operation);
   Result<> check_pinned_directory() const;
   void unlink_file(const std::string& path, std::error_code& error);
   Result<> access_metadata(std::string_view verb, const std::string& path,
@@ -157,7 +175,9 @@ class Disk {
   const DiskMode mode_;
   const bool enable_fault_injection_;
   IoScheduler scheduler_;
+  DescriptorCache descriptors_;
   UnsyncedWrites unsynced_writes_;
+  std::atomic<bool> are_writes_refused_ = false;
   std::atomic<int64_t> used_bytes_ = 0;
   // Held while the number of links to such a file changes.
   std::mutex link_mutex_;

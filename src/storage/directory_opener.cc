@@ -19,9 +19,10 @@ class DirectoryOpenerImpl final : public DirectoryOpener {
         block_cache_(create_block_cache(options_.block_cache_bytes)) {
     for (const auto& [id, directory] : options_.directories) {
       const DiskMode mode = options_.disk_modes.contains(id) ? options_.disk_modes.at(id) : options_.mode;
-      slots_.emplace(id, Slot{std::make_shared<Disk>(std::filesystem::absolute(directory), mode,
-                                                     options_.enable_fault_injection),
-                              WorkQueue(pool_, 1)});
+      slots_.emplace(id,
+                     Slot{std::make_shared<Disk>(std::filesystem::absolute(directory), mode,
+                                                 options_.enable_fault_injection, options_.open_table_count),
+                          WorkQueue(pool_, 1)});
     }
   }
 

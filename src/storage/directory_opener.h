@@ -23,7 +23,7 @@ struct StorageOptions {
   // Shared by all disks of the node.
   uint64_t block_cache_bytes = uint64_t{256} << 20;
   uint64_t write_buffer_bytes = uint64_t{256} << 20;
-  // Per disk: the table and blob files that stay open.
+  // Per disk: the descriptors that stay open, and about as many tables whose index stays loaded.
   size_t open_table_count = 8192;
   // Per disk. 0 means the size of the directory's file system.
   uint64_t capacity_bytes = 0;
