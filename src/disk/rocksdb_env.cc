@@ -25,6 +25,8 @@ using rocksdb::IOOptions;
 using rocksdb::IOStatus;
 using rocksdb::Slice;
 
+constexpr std::string_view kDiskErrorPrefix = "disk operation failed";
+
 struct CachedRead {
   uint64_t offset = 0;
   std::string bytes;
@@ -41,7 +43,7 @@ IOStatus convert_result(const Result<T>& result) {
   if (result) return IOStatus::OK();
   if (result.error().code == ErrorCode::kNotFound) return IOStatus::PathNotFound(result.error().message);
   if (result.error().code == ErrorCode::kDataLoss) return IOStatus::Corruption(result.error().message);
-  return IOStatus::IOError(result.error().message);
+  return IOStatus::IOError(kDiskErrorPrefix, result.error().message);
 }
 
 bool is_manifest(const std::string& path) {
@@ -52,16 +54,13 @@ std::string get_parent_directory(const std::string& path) {
   return std::filesystem::path(path).parent_path();
 }
 
-// The databases in which a change of MANIFEST or CURRENT has failed. The next open may still find that
-// change, but RocksDB 7.8 deletes the tables that a failed ingestion or compaction adds. Thread-safe.
-class FailedDirectories {
+// Thread-safe.
+class DirectorySet {
  public:
-  // Adds `directory` if `result` is an error.
-  IOStatus record_result(const std::string& directory, const Result<>& result) {
-    if (result) return IOStatus::OK();
+  // Returns false if the set has it already.
+  bool add_directory(const std::string& directory) {
     const std::lock_guard lock(mutex_);
-    directories_.insert(directory);
-    return convert_result(result);
+    return directories_.insert(directory).second;
   }
   [[nodiscard]] bool has_directory(const std::string& directory) const {
     const std::lock_guard lock(mutex_);
@@ -75,6 +74,17 @@ class FailedDirectories {
  private:
   mutable std::mutex mutex_;
   std::set<std::string> directories_;
+};
+
+// The databases in which a change of MANIFEST or CURRENT has failed. The next open may still find that
+// change, but RocksDB 7.8 deletes the tables that a failed ingestion or compaction adds.
+class FailedDirectories : public DirectorySet {
+ public:
+  // Adds `directory` if `result` is an error.
+  IOStatus record_result(const std::string& directory, const Result<>& result) {
+    if (!result) add_directory(directory);
+    return convert_result(result);
+  }
 };
 
 IOStatus read_slice(const DiskFile& file, uint64_t offset, std::span<char> buffer, Slice* slice) {
@@ -273,11 +283,24 @@ class Directory final : public rocksdb::FSDirectory {
   FailedDirectories& failures_;
 };
 
-// Look-ups of names and sizes are not scheduled: RocksDB makes some while it holds the mutex that a
-// read on the event loop can need.
-class DiskFileSystem final : public rocksdb::FileSystemWrapper {
+// Excludes other users of a database in this process. The lock of the disk's directory excludes other
+// processes. RocksDB's own lock would open a file while it holds a mutex that all disks share.
+struct DatabaseLock final : rocksdb::FileLock {
+  explicit DatabaseLock(std::string database_directory) : directory(std::move(database_directory)) {}
+
+  static DirectorySet& get_locked_directories() {
+    // A thread of a hung disk may outlive main().
+    static auto* const directories = new DirectorySet;
+    return *directories;
+  }
+
+  const std::string directory;
+};
+
+// It wraps no other file system, so a call that it does not implement is refused, and cannot bypass `disk`.
+class DiskFileSystem final : public rocksdb::FileSystem {
  public:
-  explicit DiskFileSystem(Disk& disk) : FileSystemWrapper(FileSystem::Default()), disk_(disk) {}
+  explicit DiskFileSystem(Disk& disk) : disk_(disk) {}
 
   [[nodiscard]] const char* Name() const override { return "TwinstoreFileSystem"; }
 
@@ -304,11 +327,46 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
     return open_file<Directory>(path, FileAccess::kDirectory, *directory, failures_);
   }
   // Opening a database for writes begins with this, and then reads the MANIFEST again.
-  IOStatus LockFile(const std::string& path, const IOOptions& options, rocksdb::FileLock** lock,
-                    IODebugContext* context) override {
-    IOStatus status = target()->LockFile(path, options, lock, context);
-    if (status.ok()) failures_.remove_directory(get_parent_directory(path));
-    return status;
+  IOStatus LockFile(const std::string& path, const IOOptions&, rocksdb::FileLock** lock,
+                    IODebugContext*) override {
+    const std::string directory = get_parent_directory(path);
+    *lock = nullptr;
+    if (!DatabaseLock::get_locked_directories().add_directory(directory))
+      return IOStatus::IOError(directory, "is already open");
+    *lock = new DatabaseLock(directory);
+    failures_.remove_directory(directory);
+    return IOStatus::OK();
+  }
+  IOStatus UnlockFile(rocksdb::FileLock* lock, const IOOptions&, IODebugContext*) override {
+    const std::unique_ptr<DatabaseLock> owned_lock(static_cast<DatabaseLock*>(lock));
+    DatabaseLock::get_locked_directories().remove_directory(owned_lock->directory);
+    return IOStatus::OK();
+  }
+  // RocksDB 7.8 fails an assertion unless an error of this call is NotFound or an IOError.
+  IOStatus FileExists(const std::string& path, const IOOptions&, IODebugContext*) override {
+    const Result<bool> exists = disk_.has_path(path);
+    return exists && !*exists ? IOStatus::NotFound() : convert_result(exists);
+  }
+  IOStatus GetChildren(const std::string& path, const IOOptions&, std::vector<std::string>* names,
+                       IODebugContext*) override {
+    const auto listed = disk_.list_directory(path);
+    *names = listed.value_or(std::vector<std::string>());
+    const IOStatus status = convert_result(listed);
+    return status.IsPathNotFound() ? IOStatus::NotFound() : status;
+  }
+  IOStatus GetFileSize(const std::string& path, const IOOptions&, uint64_t* size, IODebugContext*) override {
+    const Result<FileSize> measured = disk_.measure_file(path);
+    *size = measured.value_or(FileSize{}).logical_bytes;
+    return convert_result(measured);
+  }
+  IOStatus CreateDirIfMissing(const std::string& path, const IOOptions&, IODebugContext*) override {
+    return convert_result(disk_.create_directory(path));
+  }
+  IOStatus GetAbsolutePath(const std::string& path, const IOOptions&, std::string* absolute_path,
+                           IODebugContext*) override {
+    std::error_code error;
+    *absolute_path = std::filesystem::absolute(path, error);
+    return error ? IOStatus::IOError(path, error.message()) : IOStatus::OK();
   }
   IOStatus DeleteFile(const std::string& path, const IOOptions&, IODebugContext*) override {
     if (failures_.has_directory(get_parent_directory(path)))
@@ -329,6 +387,24 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus RenameFile(const std::string& source, const std::string& target, const IOOptions&,
                       IODebugContext*) override {
     return failures_.record_result(get_parent_directory(target), disk_.rename_file(source, target));
+  }
+
+  // RocksDB uses these only for features that are off, or goes on without their answer.
+  IOStatus CreateDir(const std::string&, const IOOptions&, IODebugContext*) override {
+    return IOStatus::NotSupported();
+  }
+  IOStatus DeleteDir(const std::string&, const IOOptions&, IODebugContext*) override {
+    return IOStatus::NotSupported();
+  }
+  IOStatus IsDirectory(const std::string&, const IOOptions&, bool*, IODebugContext*) override {
+    return IOStatus::NotSupported();
+  }
+  IOStatus GetFileModificationTime(const std::string&, const IOOptions&, uint64_t*,
+                                   IODebugContext*) override {
+    return IOStatus::NotSupported();
+  }
+  IOStatus GetTestDirectory(const IOOptions&, std::string*, IODebugContext*) override {
+    return IOStatus::NotSupported();
   }
 
  private:
@@ -378,6 +454,10 @@ ScopedReadCache::~ScopedReadCache() { cached_reads.clear(); }
 ScopedReadRefusal::ScopedReadRefusal() { are_reads_refused = true; }
 
 ScopedReadRefusal::~ScopedReadRefusal() { are_reads_refused = false; }
+
+bool has_disk_error(const rocksdb::Status& status) {
+  return status.ToString().find(kDiskErrorPrefix) != std::string::npos;
+}
 
 void disable_perf_counters() { rocksdb::SetPerfLevel(rocksdb::kDisable); }
 

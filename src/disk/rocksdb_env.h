@@ -7,13 +7,18 @@
 
 namespace rocksdb {
 class Env;
-}
+class Status;
+}  // namespace rocksdb
 
 namespace twinstore {
 
-// An environment for the RocksDB instances of one disk. Its file I/O goes through `disk`, and it deletes
-// obsolete tables on `pool`. Its destructor waits for that.
+// An environment for the RocksDB instances of one disk. All its calls on files go through `disk`, and it
+// deletes obsolete tables on `pool`. Its destructor waits for that.
 std::unique_ptr<rocksdb::Env> create_rocksdb_env(Disk& disk, const std::shared_ptr<ThreadPool>& pool);
+
+// Whether `status` is or quotes an error of the disk that shows no damage. RocksDB reports corruption if it
+// cannot get the size of a table while it opens a database, whatever the cause.
+bool has_disk_error(const rocksdb::Status& status);
 
 // Applies to the calling thread. By default RocksDB counts every key comparison in thread-local storage.
 void disable_perf_counters();

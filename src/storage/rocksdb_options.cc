@@ -8,6 +8,7 @@
 
 #include <array>
 
+#include "disk/rocksdb_env.h"
 #include "storage/cell_file.h"
 #include "storage/resident_indexes.h"
 
@@ -37,7 +38,7 @@ class WarningLogger final : public rocksdb::Logger {
 Result<> convert_status(const rocksdb::Status& status) {
   if (status.ok()) return {};
   if (status.IsShutdownInProgress()) return make_error(ErrorCode::kAborted, "the write was refused");
-  const bool is_data_lost = status.IsCorruption() || status.IsPathNotFound();
+  const bool is_data_lost = (status.IsCorruption() || status.IsPathNotFound()) && !has_disk_error(status);
   return make_error(is_data_lost ? ErrorCode::kDataLoss : ErrorCode::kUnavailable, "RocksDB: {}",
                     status.ToString());
 }
