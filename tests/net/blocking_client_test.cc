@@ -211,9 +211,10 @@ TEST_F(BlockingClientTest, RestoreSucceedsOnAnUplinkThatCannotCarryAllBatchesWit
   v1::Restore restore;
   restore.set_source_cluster_id("source");
   const Result<> restored =
-      RestoreSession::begin_sessions(*client, {.timeout = 9s}, restore, true).and_then([&](auto sessions) {
-        return sessions.front().restore_outcomes(RestorePhase::kCopy, "north", read_outcomes);
-      });
+      RestoreSession::begin_sessions(*client, {.timeout = 9s}, restore, true, {restore})
+          .and_then([&](auto sessions) {
+            return sessions.front().restore_outcomes(RestorePhase::kCopy, "north", read_outcomes);
+          });
   EXPECT_TRUE(restored) << restored.error().message;
   EXPECT_GT(uploaded_bytes, kOutcomeCount * outcome.error().size());
   // A batch that times out is sent again.
