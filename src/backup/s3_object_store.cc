@@ -300,6 +300,8 @@ class S3ObjectStore final : public ObjectStore {
     // Amazon S3 reports a stalled transfer with status 400, and a proxy with 408.
     if (response.get_error_code() == "RequestTimeout" || response.status == 408)
       return ErrorCode::kUnavailable;
+    // A retry is signed with the clock's new time. ExpiredToken is final: only a restart reads another token.
+    if (response.get_error_code() == "RequestTimeTooSkewed") return ErrorCode::kUnavailable;
     return ErrorCode::kFailedPrecondition;
   }
 

@@ -182,7 +182,13 @@ class S3FaultTest(BackupTestCase):
 
 class S3RetryTest(unittest.TestCase):
     def test_transient_failures_are_retried(self) -> None:
-        replies = [(400, "RequestTimeout"), (408, ""), (503, "SlowDown"), (404, "NoSuchKey")]
+        replies = [
+            (400, "RequestTimeout"),
+            (408, ""),
+            (503, "SlowDown"),
+            (403, "RequestTimeTooSkewed"),
+            (404, "NoSuchKey"),
+        ]
 
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_GET(self) -> None:
