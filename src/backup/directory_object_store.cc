@@ -16,6 +16,20 @@ Result<> ensure_directory(const fs::path& path) {
   return created || created.error().code == ErrorCode::kAlreadyExists ? Result<>() : created;
 }
 
+// Removes `directory` unless it has an object. A killed writer may have left temporary files there.
+void remove_unused_directory(const fs::path& directory) {
+  std::vector<fs::path> temporary_files;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); !error && entry != end(entry);
+       entry.increment(error)) {
+    if (entry->path().extension() != ".tmp") return;
+    temporary_files.push_back(entry->path());
+  }
+  if (error) return;
+  for (const fs::path& path : temporary_files) unlink(path.c_str());
+  rmdir(directory.c_str());
+}
+
 class DirectoryObjectStore final : public ObjectStore {
  public:
   explicit DirectoryObjectStore(const fs::path& location) : location_(location), root_(location) {}
@@ -115,8 +129,7 @@ class DirectoryObjectStore final : public ObjectStore {
       return make_error(ErrorCode::kInternal, "cannot remove {}/{}: {}", location_.native(), name,
                         get_errno_message());
     }
-    // It fails unless the directory is empty.
-    rmdir(path.parent_path().c_str());
+    remove_unused_directory(path.parent_path());
     return {};
   }
 
