@@ -20,6 +20,20 @@ constexpr uint64_t kMaxOmittedChunkBytes = uint64_t{1} << 30;
 // A later base may share a value of this size.
 constexpr size_t kMinLargeBytes = size_t{8} << 10;
 
+// The request for the first page of `partition`. It has a page token only in a snapshot backup.
+v1::ScanRequest make_partition_scan(const RepositoryBase::Partition& partition, const BaseSource& source) {
+  v1::ScanRequest request;
+  if (partition.has_outcomes()) {
+    request.set_outcome_keyspace(partition.keyspace());
+  } else {
+    request = source.range;
+  }
+  request.set_page_token(partition.page_token());
+  request.set_limit(kBulkPageRecordCount);
+  request.set_allow_stale_pages(true);
+  return request;
+}
+
 class PartitionWriter {
  public:
   PartitionWriter(const Repository& repository, const RepositoryBase& base, int partition,
@@ -30,13 +44,8 @@ class PartitionWriter {
         partition_(base.partitions(partition)),
         client_(client),
         source_(source),
-        stop_(stop) {
-    if (partition_.has_outcomes()) {
-      request_.set_outcome_keyspace(partition_.keyspace());
-    } else {
-      request_ = source_.range;
-    }
-    request_.set_page_token(partition_.page_token());
+        stop_(stop),
+        request_(make_partition_scan(partition_, source)) {
     if (partition_.has_shared_partition())
       shared_values_.emplace(repository, base, partition_.shared_partition());
   }
@@ -48,7 +57,8 @@ class PartitionWriter {
     const auto wait_for_write = [&] { return write.valid() ? write.get() : Result<>(); };
     while (progress && !summary_.is_last()) {
       Result<wire::BaseChunk> chunk = scan_chunk();
-      progress = chunk ? wait_for_write() : tl::unexpected(chunk.error());
+      progress =
+          chunk ? wait_for_write().and_then([this] { return check_stop(); }) : tl::unexpected(chunk.error());
       if (!progress) break;
       write = std::async(std::launch::async, [this, index = chunk_count_++, chunk = std::move(*chunk)] {
         return repository_.create_chunk(base_, partition_index_, index, chunk).map([&] {
@@ -63,6 +73,11 @@ class PartitionWriter {
 
  private:
   [[nodiscard]] bool has_fixed_snapshot() const { return !partition_.page_token().empty(); }
+
+  [[nodiscard]] Result<> check_stop() const {
+    if (stop_.stop_requested()) return make_error(ErrorCode::kAborted, "the base was stopped");
+    return {};
+  }
 
   Result<> read_progress() {
     const Result<uint64_t> count = repository_.count_chunks(base_, partition_index_);
@@ -80,9 +95,8 @@ class PartitionWriter {
   Result<v1::ScanResponse> scan_page() {
     CallOptions options = source_.options;
     options.node_affinity = partition_index_;
-    request_.set_limit(kBulkPageRecordCount);
-    request_.set_allow_stale_pages(true);
-    if (stop_.stop_requested()) return make_error(ErrorCode::kAborted, "the base was stopped");
+    if (Result<> running = check_stop(); !running) return tl::unexpected(running.error());
+    source_.on_page_request();
     return client_.scan_page(request_, options, [this](const Error&) {
       source_.on_busy();
       return !stop_.stop_requested();
@@ -193,15 +207,23 @@ class PartitionWriter {
 };
 
 // The caller reads the result from the store, and writes whatever is missing there.
-void delegate_partition(const RepositoryBase& base, int index, const BaseSource& source,
-                        const std::stop_token& stop) {
+void delegate_partition(const RepositoryBase& base, int index, BlockingClient& client,
+                        const BaseSource& source, const std::stop_token& stop) {
   wire::Task task;
   *task.mutable_base()->mutable_base() = isolate_partition(base, index);
   task.mutable_base()->set_partition(index);
   *task.mutable_base()->mutable_range() = source.range;
+  v1::ScanRequest renewal = make_partition_scan(base.partitions(index), source);
+  renewal.set_renew_snapshot(true);
+  const auto renew_snapshot = [&] {
+    if (renewal.page_token().empty()) return;
+    // If the snapshot is lost, the next page reports it.
+    std::ignore = client.scan_page(renewal, {source.options.priority}, [](const Error&) { return false; });
+  };
   const TaskDispatcher::Callbacks callbacks{
       .report_progress = std::bind_front(source.on_chunk_written, index),
-      .wait_until_saved = source.wait_until_saved};
+      .wait_until_saved = source.wait_until_saved,
+      .renew_snapshot = renew_snapshot};
   std::ignore = source.nodes->try_run_task(task, {}, callbacks, stop);
 }
 
@@ -298,7 +320,7 @@ Result<RepositoryBase> write_base(const Repository& repository, RepositoryBase b
     if (!client) return tl::unexpected(client.error());
     for (int index = next_partition++; index < plan.partitions_size(); index = next_partition++) {
       if (plan.partitions(index).has_origin()) continue;
-      if (source.nodes != nullptr) delegate_partition(plan, index, source, partitions_token);
+      if (source.nodes != nullptr) delegate_partition(plan, index, **client, source, partitions_token);
       const auto written = write_partition(repository, plan, index, **client, source, partitions_token);
       if (!written) return tl::unexpected(written.error());
       const auto& [partition, version] = *written;

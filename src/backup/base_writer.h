@@ -25,6 +25,7 @@ struct BaseSource {
   // These are called on any thread. The first gets a partition's index, and the records that it has so far.
   std::function<void(int, uint64_t)> on_chunk_written;
   std::function<void()> on_busy = [] {};
+  std::function<void()> on_page_request = [] {};
   // Blocks until a stored segment is complete up to the version, or a stop is requested. Is called on any
   // thread.
   std::function<void(Timestamp, const std::stop_token&)> wait_until_saved;

@@ -179,6 +179,7 @@ Result<Message> Repository::read_message(const std::string& name) const {
     return store.read_object(name).and_then(
         [&](const std::string& object) { return decode_message<Message>(name, object); });
   };
+  read_observer_();
   Result<Message> message = read_from(*store_);
   if (message || !is_object_damage(message.error())) return message;
   // The reply may have been wrong, or the whole backup may be missing for a while.

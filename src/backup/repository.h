@@ -58,6 +58,8 @@ class Repository {
   // Permits reads of the records in a base without is_history_checked.
   void accept_unchecked_bases() { accepts_unchecked_bases_ = true; }
   [[nodiscard]] bool accepts_unchecked_bases() const { return accepts_unchecked_bases_; }
+  // `observer` runs before each read of an object, on the reading thread.
+  void set_read_observer(std::function<void()> observer) { read_observer_ = std::move(observer); }
   // Identifies the repository in the cluster's status. A copy has another id. It is empty if there is no
   // catalog, and otherwise needs an earlier reload_catalog().
   [[nodiscard]] std::string make_status_id() const;
@@ -153,6 +155,7 @@ class Repository {
   // What a repair needs of the spare catalog, if this object has written it.
   std::optional<std::string> spare_layout_;
   bool accepts_unchecked_bases_ = false;
+  std::function<void()> read_observer_ = [] {};
 };
 
 // Whether a read failed because of its object, and not because of the whole store.

@@ -23,13 +23,17 @@ class RestoreTaskRun {
     counts_.clear_next_key();
     const std::optional<ScanPartition> partition =
         task.has_part() ? find_scan_partition(task.part(), task.target_volume_count()) : ScanPartition();
+    const CallGuard guard = [this] { return check_stop().map(context_.report_call); };
     if (partition && !task.is_target_empty()) {
       partition_ = *partition;
-      reader_.emplace(context.client, context.options, scan_, partition_.count, partition_.index);
+      CallOptions options = context.options;
+      options.node_affinity = task.part().index();
+      reader_.emplace(context.client, options, scan_, partition_.count, partition_.index, guard);
     }
     if (const v1::Restore& restore = task.restore(); !restore.id().empty()) {
       importer_.emplace(context.client, context.options, make_restore_id_prefix(restore.id()),
                         !restore.keeps_existing() && !restore.refuses_existing(), context.report_wait);
+      importer_->set_call_guard(guard);
     }
   }
 
@@ -50,6 +54,11 @@ class RestoreTaskRun {
   }
 
  private:
+  [[nodiscard]] Result<> check_stop() const {
+    if (context_.stop.stop_requested()) return make_error(ErrorCode::kAborted, "the task was stopped");
+    return {};
+  }
+
   [[nodiscard]] uint64_t count_records() const {
     return counts_.missing_count() + counts_.equal_count() + counts_.different_count();
   }
@@ -114,17 +123,17 @@ class RestoreTaskRun {
       return {};
     }
     counts_.set_different_count(counts_.different_count() + 1);
-    if (task_.frees_space()) {
-      if ((*stored)->value().ByteSizeLong() <= record.value().ByteSizeLong()) return {};
-      record.clear_value();
-    }
-    return add_difference(record, true);
+    if (!task_.frees_space()) return add_difference(record, true);
+    if ((*stored)->value().ByteSizeLong() <= record.value().ByteSizeLong()) return {};
+    record.clear_value();
+    // A delayed deletion must not remove the backup's value, which a later task writes.
+    return add_difference(record, true, (*stored)->version());
   }
 
   // Handles the stored records before `end_key`, or all if it is null, and returns the next one.
   Result<const v1::Record*> skip_extra_records(const std::string* end_key) {
     for (;; reader_->skip_record()) {
-      if (context_.stop.stop_requested()) return make_error(ErrorCode::kAborted, "the task was stopped");
+      if (Result<> running = check_stop(); !running) return tl::unexpected(running.error());
       Result<const v1::Record*> stored = reader_ ? reader_->peek_record() : nullptr;
       if (!stored && partition_.count > 1 && stored.error().code == ErrorCode::kUnimplemented)
         return reject_part(stored.error().message);
@@ -144,12 +153,13 @@ class RestoreTaskRun {
   }
 
   // `record` is what the key should have, without a value if the backup lacks the key.
-  Result<> add_difference(v1::Record& record, bool is_conflict) {
+  Result<> add_difference(v1::Record& record, bool is_conflict,
+                          std::optional<uint64_t> expected_version = std::nullopt) {
     if (is_conflict && counts_.first_conflict_key().empty()) counts_.set_first_conflict_key(record.key());
     if (context_.observe_difference) context_.observe_difference(record.key(), is_conflict);
     if (!importer_ || (is_conflict && task_.restore().keeps_existing())) return {};
     if (!is_conflict || !task_.restore().refuses_existing())
-      return importer_->add_row(++row_count_, std::move(record));
+      return importer_->add_row(++row_count_, std::move(record), expected_version);
     return make_error(
         ErrorCode::kAborted,
         "another client wrote {} as the restore began; choose --existing keep or --existing replace",

@@ -17,6 +17,8 @@ struct RestoreTaskContext {
   std::function<void(uint64_t)> report_progress;
   // Gets a message while the cluster is busy.
   std::function<void(const std::string&)> report_wait = [](const std::string&) {};
+  // Runs before each call to the cluster, on any thread.
+  std::function<void()> report_call = [] {};
   // Gets a value for RestoreTask.progress every few seconds.
   std::function<void(const RestoreCounts&)> save_progress = nullptr;
   // Runs before a keyspace's first record.
@@ -26,7 +28,8 @@ struct RestoreTaskContext {
 };
 
 // Merges the backup with the cluster's records, and writes the differences if the task has a restore's id.
-// Several runs of one task may overlap.
+// A run may outlive its task, and overlap any later task of the restore: it writes only the backup's state of
+// a key, or deletes the one version that it has read. Once `context.stop` is requested, it starts no call.
 Result<RestoreCounts> run_restore_task(const wire::RestoreTask& task, const RestoreTaskContext& context);
 
 // `other` is of other keys.

@@ -35,12 +35,22 @@ Result<const v1::Record*> StoredRecordReader::peek_record() {
   return index_ < page_.records_size() ? &page_.records(index_) : nullptr;
 }
 
+Result<v1::ScanResponse> StoredRecordReader::send_request(v1::ScanRequest request) {
+  request.set_limit(kBulkPageRecordCount);
+  request.set_allow_stale_pages(true);
+  // The node that served a page has read ahead for the next.
+  if (!options_.node_affinity) options_.node_affinity = partition_index_;
+  return guard_().and_then([&] {
+    return client_.scan_page(request, options_, [this](const Error&) { return guard_().has_value(); });
+  });
+}
+
 Result<v1::ScanResponse> StoredRecordReader::scan_page() {
   // A report may get another report's earlier snapshot, unless it asks for partitions.
   if (request_.page_token().empty() && (partition_count_ > 1 || options_.priority == WorkClass::kReport)) {
     v1::ScanRequest partitioned = request_;
     partitioned.set_partition_count(partition_count_);
-    Result<v1::ScanResponse> snapshot = client_.scan_bulk_page(partitioned, options_, [] {});
+    Result<v1::ScanResponse> snapshot = send_request(std::move(partitioned));
     if (!snapshot || snapshot->partition_tokens().empty()) return snapshot;
     if (snapshot->partition_tokens_size() != partition_count_) {
       return make_error(ErrorCode::kUnimplemented, "the cluster's scan has {} partitions instead of {}",
@@ -51,7 +61,7 @@ Result<v1::ScanResponse> StoredRecordReader::scan_page() {
     std::ranges::remove_copy(snapshot->partition_tokens(), std::back_inserter(unused_tokens_),
                              request_.page_token());
   }
-  return client_.scan_bulk_page(request_, options_, [] {});
+  return send_request(request_);
 }
 
 Result<> StoredRecordReader::fetch_page() {

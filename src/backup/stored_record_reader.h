@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/blocking_client.h"
+#include "import/call_guard.h"
 
 namespace twinstore {
 
@@ -13,12 +14,13 @@ class StoredRecordReader {
  public:
   // It reads one of `partition_count` partitions. If the scan has fewer, it fails with kUnimplemented.
   StoredRecordReader(BlockingClient& client, CallOptions options, v1::ScanRequest request,
-                     int partition_count = 1, int partition_index = 0)
+                     int partition_count = 1, int partition_index = 0, CallGuard guard = allow_call)
       : client_(client),
         options_(options),
         request_(std::move(request)),
         partition_count_(partition_count),
-        partition_index_(partition_index) {}
+        partition_index_(partition_index),
+        guard_(std::move(guard)) {}
   StoredRecordReader(const StoredRecordReader&) = delete;
   StoredRecordReader& operator=(const StoredRecordReader&) = delete;
   // Releases its snapshots, which keep the space of the records that a restore deletes.
@@ -29,6 +31,8 @@ class StoredRecordReader {
   void skip_record() { ++index_; }
 
  private:
+  // Waits for as long as the cluster is busy, and `guard_` agrees.
+  Result<v1::ScanResponse> send_request(v1::ScanRequest request);
   Result<v1::ScanResponse> scan_page();
   Result<> fetch_page();
 
@@ -37,6 +41,7 @@ class StoredRecordReader {
   v1::ScanRequest request_;
   int partition_count_;
   int partition_index_;
+  CallGuard guard_;
   // Of the other partitions.
   std::vector<std::string> unused_tokens_;
   v1::ScanResponse page_;

@@ -13,7 +13,11 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kMinPollInterval = 5ms;
 constexpr Duration kMaxPollInterval = 250ms;
 constexpr Duration kRecoveryDelay = 30s;
-// Of runs that a node reports as failed, without progress in between.
+// A node whose run has only stalled gets no task for this many progress timeouts.
+constexpr int kExclusionTimeoutCount = 10;
+// A snapshot lasts 60 s, so several renewals in a row may fail.
+constexpr Duration kRenewalInterval = 10s;
+// Of runs that have failed or stalled, without new records in between.
 constexpr int kMaxFailureCount = 3;
 
 }  // namespace
@@ -30,20 +34,37 @@ class TaskDispatcher::TaskRun {
            Clock::now() < reply_time_ + dispatcher_.options_.timeout;
   }
 
-  // The state is STATE_UNKNOWN if the node does not answer, or has forgotten the task.
+  // Of the last run. A call of a node that is cut off fails shortly before the progress timeout.
+  [[nodiscard]] bool has_only_stalled() const {
+    return status_.record_count() == 0 && reply_time_ - progress_time_ >= dispatcher_.progress_timeout_ / 2;
+  }
+
+  // The state is STATE_UNKNOWN if the node does not answer, or has forgotten the task, and STATE_FAILED also
+  // if the task has stalled.
   wire::TaskStatus run_on_node(BlockingClient& node) {
     wire::TaskPoll poll;
     poll.set_location(dispatcher_.location_);
     poll.set_task_id(generate_random_hex(16));
     *poll.mutable_task() = task_;
+    status_.Clear();
+    progress_time_ = Clock::now();
     Result<wire::TaskStatus> status;
     for (Duration interval = kMinPollInterval;; interval = std::min(2 * interval, kMaxPollInterval)) {
+      renew_snapshot_if_due();
       status = send_poll(node, poll, kTaskPollTimeout);
       if (!status) break;
       poll.clear_task();
       poll.clear_changes();
-      record_progress(*status);
+      record_progress(*status, poll);
       if (status->state() != wire::TaskStatus::STATE_RUNNING || stop_.stop_requested()) break;
+      if (reply_time_ - progress_time_ > dispatcher_.progress_timeout_) {
+        status->set_state(wire::TaskStatus::STATE_FAILED);
+        status->set_error(fmt::format("no progress for {} s; the node {}", dispatcher_.progress_timeout_ / 1s,
+                                      status->service_obstacle().empty()
+                                          ? "gets no answer from the store or the cluster"
+                                          : status->service_obstacle()));
+        break;
+      }
       if (!status->has_awaited_cursor()) {
         wait_for_segments(status->awaited_version(), interval, poll);
         continue;
@@ -55,6 +76,7 @@ class TaskDispatcher::TaskRun {
         break;
       }
       *poll.mutable_changes() = std::move(*page);
+      progress_time_ = Clock::now();
       interval = kMinPollInterval;
     }
     if (!status) {
@@ -76,8 +98,21 @@ class TaskDispatcher::TaskRun {
                                                       poll, {dispatcher_.options_.priority, timeout});
   }
 
-  void record_progress(const wire::TaskStatus& status) {
+  void renew_snapshot_if_due() {
+    if (Clock::now() < renewal_time_) return;
+    callbacks_.renew_snapshot();
+    renewal_time_ = Clock::now() + kRenewalInterval;
+  }
+
+  void record_progress(const wire::TaskStatus& status, const wire::TaskPoll& poll) {
     reply_time_ = Clock::now();
+    const bool waits_for_command =
+        status.has_awaited_cursor() || status.awaited_version() > poll.saved_version();
+    // A node without service refuses some calls as busy, and the task retries those without limit.
+    const bool has_new_call = status.call_count() > status_.call_count() && status.service_obstacle().empty();
+    if (waits_for_command || has_new_call || status.record_count() > status_.record_count())
+      progress_time_ = reply_time_;
+    status_ = status;
     if (status.record_count() > record_count_) {
       record_count_ = status.record_count();
       failure_count_ = 0;
@@ -106,6 +141,10 @@ class TaskDispatcher::TaskRun {
   int failure_count_ = 0;
   uint64_t record_count_ = 0;
   Clock::time_point reply_time_ = Clock::now();
+  Clock::time_point renewal_time_ = Clock::now() + kRenewalInterval;
+  // These two are of the last run.
+  wire::TaskStatus status_;
+  Clock::time_point progress_time_;
   // Last, because destroying it waits for its thread.
   std::future<Timestamp> saved_version_;
 };
@@ -114,6 +153,7 @@ TaskDispatcher::TaskDispatcher(ClientConfig config, CallOptions options, const R
                                NoticeHandler report_notice)
     : config_(std::move(config)),
       options_(options),
+      progress_timeout_(std::max(options.timeout, kMinTaskProgressTimeout)),
       repository_(repository),
       location_(repository.get_absolute_location()),
       report_notice_(std::move(report_notice)) {}
@@ -152,10 +192,10 @@ std::unique_ptr<TaskDispatcher> TaskDispatcher::create(const ClientConfig& confi
 
 TaskDispatcher::Node* TaskDispatcher::acquire_node(const v1::GetRoutesResponse::Node& preferred_node) {
   const std::scoped_lock lock(mutex_);
-  const auto is_full = [](const Node& node) {
-    return !node.has_access || node.task_count >= kMaxCommandTaskCount;
-  };
   const Clock::time_point now = Clock::now();
+  const auto is_full = [now](const Node& node) {
+    return !node.has_access || now < node.exclusion_end_time || node.task_count >= kMaxCommandTaskCount;
+  };
   Node& best = *std::ranges::min_element(nodes_, {}, [&](const Node& node) {
     return std::tuple(is_full(node), std::max(node.recovery_time, now),
                       node.route.site() != preferred_node.site(), node.task_count,
@@ -166,7 +206,8 @@ TaskDispatcher::Node* TaskDispatcher::acquire_node(const v1::GetRoutesResponse::
   return &best;
 }
 
-void TaskDispatcher::release_node(Node& node, const wire::TaskStatus& status, bool is_stopped) {
+void TaskDispatcher::release_node(Node& node, const wire::TaskStatus& status, bool is_stopped,
+                                  bool has_only_stalled) {
   const std::scoped_lock lock(mutex_);
   --node.task_count;
   if (is_stopped || status.state() == wire::TaskStatus::STATE_FINISHED) return;
@@ -175,6 +216,7 @@ void TaskDispatcher::release_node(Node& node, const wire::TaskStatus& status, bo
     report_notice_(fmt::format("a task moves from node {}: {}", node.route.name(),
                                status.error().empty() ? "the node has restarted" : status.error()));
   }
+  if (has_only_stalled) node.exclusion_end_time = now + kExclusionTimeoutCount * progress_timeout_;
   node.has_access &= status.state() != wire::TaskStatus::STATE_NO_ACCESS;
 }
 
@@ -192,7 +234,7 @@ std::optional<wire::TaskStatus> TaskDispatcher::try_run_task(
     Node* node = acquire_node(preferred_node);
     if (node == nullptr) break;
     wire::TaskStatus status = run.run_on_node(*node->client);
-    release_node(*node, status, stop.stop_requested());
+    release_node(*node, status, stop.stop_requested(), run.has_only_stalled());
     if (status.state() == wire::TaskStatus::STATE_FINISHED) return status;
     if (status.state() == wire::TaskStatus::STATE_UNKNOWN) std::this_thread::sleep_for(kMaxPollInterval);
   }

@@ -9,7 +9,7 @@
 namespace twinstore {
 
 // Runs the tasks of a backup or restore on the nodes that may use its repository. A task is idempotent, so
-// one whose node fails continues on another. Thread-safe.
+// one whose node fails, or makes no progress, continues on another. Thread-safe.
 class TaskDispatcher {
  public:
   using NoticeHandler = std::function<void(const std::string&)>;
@@ -21,6 +21,8 @@ class TaskDispatcher {
     // As in BaseSource.
     std::function<void(Timestamp, const std::stop_token&)> wait_until_saved = nullptr;
     ChangePageReader read_changes = nullptr;
+    // Runs every few seconds, because a stalled node reads no page. It may block for kTaskPollTimeout.
+    std::function<void()> renew_snapshot = [] {};
   };
 
   // Asks each node of the sites of `config`. Returns null if none accepts the location of `repository`, which
@@ -48,18 +50,23 @@ class TaskDispatcher {
     bool has_access = true;
     // After a failure, the others are preferred until then.
     Clock::time_point recovery_time{};
+    // It gets no task until then.
+    Clock::time_point exclusion_end_time{};
   };
   class TaskRun;
 
   TaskDispatcher(ClientConfig config, CallOptions options, const Repository& repository,
                  NoticeHandler report_notice);
 
-  // Null if none has room.
+  // Null if each is full or excluded.
   Node* acquire_node(const v1::GetRoutesResponse::Node& preferred_node);
-  void release_node(Node& node, const wire::TaskStatus& status, bool is_stopped);
+  // `has_only_stalled`: the run has waited for long, and handled no record.
+  void release_node(Node& node, const wire::TaskStatus& status, bool is_stopped, bool has_only_stalled);
 
   const ClientConfig config_;
   const CallOptions options_;
+  // No single call of a working task takes longer.
+  const Duration progress_timeout_;
   const Repository& repository_;
   const std::string location_;
   const NoticeHandler report_notice_;

@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <future>
 
@@ -116,6 +117,7 @@ class TaskRunner::RunningTask {
       status_.clear_awaited_cursor();
     }
     condition_.notify_all();
+    status_.set_call_count(call_count_);
     return status_;
   }
 
@@ -127,7 +129,8 @@ class TaskRunner::RunningTask {
     const std::string description =
         fmt::format("a task of a {} in {}", task_.has_base() ? "backup" : "restore", quote_text(location_));
     spdlog::info("starting {}", description);
-    const Result<Repository> repository = open_repository(location_, root_, task_);
+    Result<Repository> repository = open_repository(location_, root_, task_);
+    if (repository) repository->set_read_observer(count_call_);
     const Result<> result = repository.and_then([this](const Repository& opened) {
       return task_.has_base() ? write_base_partition(opened) : restore_part(opened);
     });
@@ -180,6 +183,8 @@ class TaskRunner::RunningTask {
                             .options = make_call_options(),
                             .range = task_.base().range(),
                             .on_chunk_written = [this](int, uint64_t count) { set_record_count(count); },
+                            .on_busy = count_call_,
+                            .on_page_request = count_call_,
                             .wait_until_saved = wait_until_saved};
     return create_client()
         .and_then([&](const std::unique_ptr<BlockingClient>& client) {
@@ -207,6 +212,7 @@ class TaskRunner::RunningTask {
                                      .read_range = std::bind_front(read_part_records, std::cref(repository),
                                                                    task_.restore().part(), read_page),
                                      .report_progress = std::bind_front(&RunningTask::set_record_count, this),
+                                     .report_call = count_call_,
                                      .save_progress = std::bind_front(&RunningTask::set_counts, this)};
     return run_restore_task(task_.restore(), context)
         .and_then([this](const RestoreCounts& counts) -> Result<> {
@@ -224,6 +230,8 @@ class TaskRunner::RunningTask {
   const wire::Task task_;
   Time expiry_{};
   std::stop_source stop_;
+  std::atomic<uint64_t> call_count_ = 0;
+  const std::function<void()> count_call_ = [this] { ++call_count_; };
   // Guards the three fields after `condition_`.
   std::mutex mutex_;
   std::condition_variable_any condition_;

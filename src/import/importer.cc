@@ -18,6 +18,8 @@ constexpr size_t kMaxBufferBytes = size_t{64} << 20;
 // Consecutive rows of one tag fill several batches of one partition. Those queue, so that the other
 // partitions stay busy.
 constexpr size_t kMaxBatchCount = 64;
+// One row may be far larger than kMaxBatchBytes.
+constexpr size_t kMaxQueuedBytes = kMaxBatchCount * kMaxBatchBytes;
 
 void add_mutation(const v1::Record& record, v1::CommitRequest& request) {
   v1::Mutation& mutation = *request.add_mutations();
@@ -109,11 +111,12 @@ Result<> Importer::finish_import() {
 }
 
 Result<> Importer::wait_for_oldest_batch() {
-  while (batches_.front().wait_for(1s) != std::future_status::ready) {
+  while (batches_.front().result.wait_for(1s) != std::future_status::ready) {
     const std::scoped_lock lock(mutex_);
     if (!busy_message_.empty()) report_wait_("waiting: " + std::exchange(busy_message_, {}));
   }
-  const Result<BatchResult> result = batches_.front().get();
+  const Result<BatchResult> result = batches_.front().result.get();
+  queued_bytes_ -= batches_.front().byte_count;
   batches_.pop_front();
   if (!result) return tl::unexpected(result.error());
   counts_.add_counts(result->counts);
@@ -126,7 +129,8 @@ Result<> Importer::wait_for_oldest_batch() {
 Result<> Importer::start_batch(Partition& partition) {
   if (partition.rows.empty()) return {};
   while (!batches_.empty() &&
-         (batches_.size() >= kMaxBatchCount || batches_.front().wait_for(0s) == std::future_status::ready)) {
+         (batches_.size() >= kMaxBatchCount || queued_bytes_ + partition.byte_count > kMaxQueuedBytes ||
+          batches_.front().result.wait_for(0s) == std::future_status::ready)) {
     if (auto finished = wait_for_oldest_batch(); !finished) return finished;
   }
   partition.last_batch = std::async(
@@ -138,7 +142,8 @@ Result<> Importer::start_batch(Partition& partition) {
         if (awaited.valid()) awaited.wait();
         return run_batch(batch_rows, is_bulk_load);
       });
-  batches_.push_back(partition.last_batch);
+  batches_.push_back({partition.last_batch, partition.byte_count});
+  queued_bytes_ += partition.byte_count;
   partition.keys.clear();
   buffered_bytes_ -= std::exchange(partition.byte_count, 0);
   return {};
@@ -186,7 +191,8 @@ Result<v1::GetResponse> Importer::read_rows(std::span<const Row> rows) {
     request.add_keys(row.record.key());
     byte_count += row.record.ByteSizeLong();
   }
-  return read_window_.run_call(byte_count, [&] { return client_.get(request, options_); });
+  return read_window_.run_call(
+      byte_count, [&] { return guard_().and_then([&] { return client_.get(request, options_); }); });
 }
 
 Importer::BatchResult Importer::plan_commit(std::span<const Row> rows, const v1::GetResponse& stored,
@@ -245,15 +251,15 @@ Result<Importer::BatchResult> Importer::commit_rows(std::span<const Row> rows, b
   first_request.set_outcome_key(rows.front().record.key());
   first_request.set_is_bulk_load(is_bulk_load);
   const auto commit_batch = [&]() -> Result<v1::CommitResponse> {
-    Result<v1::CommitResponse> response = client_.commit(first_request, options_);
+    Result<v1::CommitResponse> response =
+        guard_().and_then([&] { return client_.commit(first_request, options_); });
     if (!response || response->outcome() == v1::OUTCOME_COMMITTED) return response;
     Transaction transaction;
     transaction.id = job_id_ + client_.generate_transaction_id();
     transaction.outcome_key = first_request.outcome_key();
     for (const Row& row : rows) transaction.keys.push_back(row.record.key());
     transaction.build_mutations = [&](const v1::GetResponse& stored, v1::CommitRequest& request) -> Result<> {
-      plan_from_read(stored, request);
-      return {};
+      return guard_().map([&] { plan_from_read(stored, request); });
     };
     return client_.run_transaction(std::move(transaction), options_);
   };

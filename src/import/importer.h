@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "client/blocking_client.h"
+#include "import/call_guard.h"
 #include "import/record_row.h"
 #include "import/transfer_window.h"
 
@@ -51,7 +52,9 @@ class Importer {
   // Sends the rows of `keyspace` as a bulk load, one batch per volume at a time, so that sorted rows arrive
   // in order. Call it before the keyspace's first row.
   void enable_bulk_load(std::string keyspace) { bulk_keyspaces_.insert(std::move(keyspace)); }
-  // A record without a value deletes its key. Blocks while too many batches are unfinished.
+  // An error of `guard` fails the import, and discards the batches that wait. Call it before the first row.
+  void set_call_guard(CallGuard guard) { guard_ = std::move(guard); }
+  // A record without a value deletes its key. Blocks while the unfinished batches are too many or too large.
   Result<> add_row(uint64_t line_number, v1::Record record,
                    std::optional<uint64_t> expected_version = std::nullopt);
   // Counts a row as unchanged.
@@ -69,6 +72,10 @@ class Importer {
     std::vector<std::pair<Row, uint64_t>> conflicts;
   };
   using Batch = std::shared_future<Result<BatchResult>>;
+  struct QueuedBatch {
+    Batch result;
+    size_t byte_count = 0;
+  };
   // A share of one volume's keys, so that a batch is one log entry and goes straight to the owner.
   struct Partition {
     std::vector<Row> rows;
@@ -99,10 +106,13 @@ class Importer {
   bool should_overwrite_;
   WaitObserver report_wait_;
   ConflictHandler handle_conflict_;
+  CallGuard guard_ = allow_call;
   ImportCounts counts_;
   std::set<std::string, std::less<>> bulk_keyspaces_;
   // Of the rows that wait for their batch to fill.
   size_t buffered_bytes_ = 0;
+  // Of `batches_`.
+  size_t queued_bytes_ = 0;
   // Guards `first_error_` and `busy_message_`.
   std::mutex mutex_;
   std::optional<Error> first_error_;
@@ -115,7 +125,7 @@ class Importer {
   TransferWindow write_window_{options_.timeout};
   // Last, because destroying them waits for the unfinished batches.
   std::map<std::string, std::vector<Partition>, std::less<>> keyspace_partitions_;
-  std::deque<Batch> batches_;
+  std::deque<QueuedBatch> batches_;
 };
 
 }  // namespace twinstore

@@ -20,6 +20,7 @@
 #include "scan/scan_request.h"
 #include "transaction/transaction_plan.h"
 #include "twinstore/v1/admin.pb.h"
+#include "twinstore/wire/backup_task.pb.h"
 
 namespace twinstore {
 namespace {
@@ -575,6 +576,8 @@ Result<> ApiService::handle_get_configuration(RpcCall& call, RpcCall::Message& /
 
 Result<> ApiService::handle_task_poll(RpcCall& call, RpcCall::Message& message) {
   return poll_backup_task(handle_task_, call.method, message).map([&](auto reply) {
+    static_cast<wire::TaskStatus&>(*reply).set_service_obstacle(
+        backend_.find_service_obstacle().value_or(""));
     call.send_message(std::move(reply));
   });
 }
