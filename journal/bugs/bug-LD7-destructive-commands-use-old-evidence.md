@@ -11,10 +11,10 @@ restarted the volume empty, and that node deleted its copy when it returned.
 `accept-loss` is refused while any disk is neither in service nor declared lost, and names them all. Its evidence names the disks whose earlier data is unmounted.
 `declare-lost` names each waiting volume of which the disk may have held a former copy. A node deletes any unlisted copy only after a member has answered, and its disk has worked, since the node learned of the decision.
 
-**Also found.** Concurrent `replace` commands counted each other's fenced disks, whose nodes still reported them as working.
-`declare-lost NAME` selected only the node if a split machine had the same name; it now selects the machine unless another of its nodes works.
+**Also fixed.** `declare-lost NAME` selected only the node if a split machine had the same name; it now selects the machine unless another of its nodes works.
 
-**Wrong guess.** The time at which a report arrives seemed enough, but a report that waits in a queue outlives its sender. `kPowerLossBehindDelayedReports` covers that.
+**Wrong guesses.** Concurrent `replace` commands seemed to count each other's fenced disks. A check against that was removed when its test passed without it: the failure detector ignores their reports already.
+The time at which a report arrives seemed enough, but a report that waits in a queue outlives its sender. `kPowerLossBehindDelayedReports` covers that.
 
 **Cost.** Each such command commits one empty map revision, and takes about 0.3 s longer; at most 1.5 s and two heartbeat intervals. Before `accept-loss`, unrelated dead disks must be declared lost too. A moved copy's space returns up to 1 s later.
 

@@ -32,7 +32,7 @@ The cost is that the site stays out of service until an operator chooses a histo
 
 | Where | Decided by | Verdict |
 |---|---|---|
-| `disk replace` | No eviction of the other copies; no reported former copy | Was wrong. Passes the barrier, and counts no fenced disk. |
+| `disk replace` | No eviction of the other copies; no reported former copy | Was wrong. Passes the barrier. |
 | `disk`, `node` and `machine remove` | The same for former copies | Was wrong. Passes the barrier. |
 | `declare-lost` | The disk's silence, and the operator | The operator's statement is the evidence. The prediction used old reports, and omitted disks that never reported a former copy; both are fixed. |
 | `accept-loss` | No reported copy | Was wrong. Every disk must report after the command, or be declared lost. Unmounted earlier data of a working disk is named, not awaited, unless the map has recorded a copy there. |

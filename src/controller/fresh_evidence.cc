@@ -25,12 +25,6 @@ bool discard_earlier_evidence(const ClusterMap& map, const ReportTable& reports,
       is_complete = false;
     }
     if (state.condition < DiskCondition::kCutOff) continue;
-    // Its node closes it only after it has applied the fence.
-    if (is_fenced(disk, state.report != nullptr ? state.report->uuid() : disk.uuid())) {
-      state.condition = DiskCondition::kFailed;
-      state.reason = disk.state_reason();
-      continue;
-    }
     // The node's monotonic clock may be 10% slower.
     const bool has_worked =
         state.report != nullptr && reports.get_records().at(disk.node()).receive_time -

@@ -26,8 +26,8 @@ bool is_destructive_call(const wire::AdminCall& call);
 // How long every working disk takes to pass a barrier.
 Duration get_evidence_timeout(const Timing& timing);
 
-// Removes from `view` the reports from before `barrier`. A disk stays in service only if it is not fenced,
-// and has completed an operation since. Returns false if waiting for further reports could change the result.
+// Removes from `view` the reports from before `barrier`. A disk stays in service only if it has completed an
+// operation since. Returns false if waiting for further reports could change the result.
 bool discard_earlier_evidence(const ClusterMap& map, const ReportTable& reports, EvidenceBarrier barrier,
                               ClusterView& view);
 

@@ -3,7 +3,7 @@
 namespace twinstore {
 namespace {
 
-// LD7. The model's nodes go on reporting a fenced disk as working, as real ones do until they apply the
+// The model's nodes go on reporting a fenced disk as working, as real ones do until they apply the
 // fence.
 TEST_F(ControllerTest, ConcurrentReplacementsLeaveTwoFailureDomains) {
   start_cluster({.nodes_per_site = 2, .disks_per_node = 1, .volume_count = 2});
