@@ -110,6 +110,12 @@ std::optional<double> LoadMonitor::find_repair_rate() const {
   return double{cluster_load_.repair_bytes_per_second()} / fetching_node_count_;
 }
 
+uint64_t LoadMonitor::find_latest_claim() const {
+  uint64_t claim = 0;
+  for (const auto& [id, peer] : peers_) claim = std::max(claim, peer.load.turn_claim());
+  return claim;
+}
+
 bool LoadMonitor::has_earliest_claim() const {
   return std::ranges::all_of(peers_, [&](const auto& entry) {
     const uint64_t claim = entry.second.load.turn_claim();

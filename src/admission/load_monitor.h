@@ -66,6 +66,8 @@ class LoadMonitor {
   }
   // The other nodes with NodeLoad.is_loop_overloaded, in ascending order.
   [[nodiscard]] const std::vector<NodeId>& get_overloaded_peers() const { return overloaded_peers_; }
+  // The highest NodeLoad.turn_claim of any other node.
+  [[nodiscard]] uint64_t find_latest_claim() const;
   // Whether this node's NodeLoad.turn_claim precedes those of all other nodes.
   [[nodiscard]] bool has_earliest_claim() const;
   // The time in which every peer hears a change of this node's load, and answers.

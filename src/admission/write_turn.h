@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "admission/load_monitor.h"
@@ -7,8 +8,9 @@
 namespace twinstore {
 
 // Lets one node of the cluster at a time run a large write that its window does not cover. Such a write may
-// take the whole link for a second, and counters wait behind it. Claims travel in heartbeats, and the
-// earliest wins. A late heartbeat can give two nodes the turn, which costs only time.
+// take the whole link for a second, and counters wait behind it. Claims travel in heartbeats, each is
+// numbered above those that its node has seen, and the lowest wins. A late heartbeat can give two nodes the
+// turn, which costs only time.
 class WriteTurn {
  public:
   WriteTurn(const Runtime& runtime, LoadMonitor& load) : runtime_(runtime), load_(load) {}
@@ -19,7 +21,7 @@ class WriteTurn {
     is_claim_repeated_ = true;
     if (!claim_time_) {
       claim_time_ = runtime_.now();
-      load_.get_own_load().set_turn_claim(runtime_.get_wall_micros());
+      load_.get_own_load().set_turn_claim(std::max(load_.find_latest_claim(), kHolderClaim) + 1);
     }
     if (runtime_.now() - *claim_time_ < load_.get_exchange_time() || !load_.has_earliest_claim())
       return false;

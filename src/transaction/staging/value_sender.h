@@ -44,7 +44,7 @@ class ValueSender {
   using Transfers = std::vector<std::shared_ptr<Transfer>>;
 
   explicit ValueSender(const NodeContext& context)
-      : context_(context), next_sequence_(context.runtime.get_wall_micros()) {}
+      : context_(context), next_sequence_(context.leases.get_process_id() >> kSequenceShift) {}
 
   // Sends `value` until the first of `nodes` has it, and to the others until they time out. `on_progress`
   // never runs inline.
@@ -56,6 +56,10 @@ class ValueSender {
   void tick();
 
  private:
+  // The random start tells apart the acknowledgements that an earlier process is still due, and leaves room
+  // to count below the priority's bits.
+  static constexpr int kSequenceShift = 9;
+
   void send_fragments();
   void send_fragment(Transfer& transfer, size_t max_bytes);
   void adjust_window(Duration round_trip, size_t acknowledged_bytes);
