@@ -226,6 +226,8 @@ void DiskSet::fill_report(wire::NodeReport& report) const {
     add_volume_bytes(health.large_volumes, *disk.mutable_large_volumes());
     disk.set_is_migrating(health.is_migrating);
     disk.set_quarantined_bytes(health.quarantined_bytes);
+    disk.set_unrepaired_value_count(health.unrepaired_value_count);
+    disk.set_has_unverified_values(health.has_unverified_values);
     disk.set_index_cache_bytes(health.index_cache_bytes);
     disk.set_node_cache_bytes(health.node_cache_bytes);
     disk.set_last_verification_micros(health.last_verification_micros);

@@ -8,6 +8,7 @@
 #include "node/hosted_record_volume.h"
 #include "node/retained_logs.h"
 #include "node/tick_schedule.h"
+#include "node/value_repairer.h"
 #include "node/volume_forks.h"
 #include "scan/owner_scan_server.h"
 
@@ -39,6 +40,8 @@ class VolumeHost final : public DiskSet::Listener {
   // Null unless this node serves the volume, or reads before its takeover.
   OwnerContext* find_owner_context(VolumeId volume);
   UnrecordedScrubs& get_unrecorded_scrubs() { return services_.unrecorded_scrubs; }
+
+  ValueRepairer& get_value_repairer() { return value_repairer_; }
 
   // These return null if there is none.
   HostedVolume* find_copy(VolumeId volume, DiskId disk);
@@ -110,6 +113,7 @@ class VolumeHost final : public DiskSet::Listener {
   // restores them, or a new volume with the same id gets a copy on that disk.
   std::map<DiskId, std::map<VolumeId, StoredVolume>> unknown_volumes_;
   RetainedLogs retained_logs_{context_};
+  ValueRepairer value_repairer_{context_, disks_};
   // After the copies, whose replicas it uses.
   VolumeForks forks_{context_, std::bind_front(&VolumeHost::finish_fork, this)};
   // That of the map's splits at the last apply_map().

@@ -84,6 +84,7 @@ void Salvage::open_gap(std::optional<LogIndex> next_index,
   Gap& gap = gap_.emplace(Gap{.next_index = next_index, .is_filled = !next_index});
   const auto add_read = [&](DiskId disk, wire::SalvageRead::Kind kind, LogIndex index) {
     wire::SalvageRead& request = gap.reads.emplace_back(disk).request;
+    request.set_accepts_placeholders(true);
     request.set_kind(kind);
     request.set_index(index);
     request.set_epoch(get_epoch_at(replica_.get_lineage(), index));

@@ -1,6 +1,7 @@
 #include "replication/salvage_source.h"
 
 #include "replication/entry_body.h"
+#include "storage/value_reference.h"
 
 namespace twinstore {
 namespace {
@@ -28,6 +29,7 @@ void read_cells(Replica& replica, CellSpace space, wire::SalvageRead reply, Read
                                 WorkClass::kBatch,
                                 [reply = std::move(reply), done = std::move(done)](CellPage page) mutable {
                                   for (auto& [key, value] : page.cells) {
+                                    if (!reply.accepts_placeholders() && find_placeholder(value)) return;
                                     wire::Cell& cell = *reply.add_cells();
                                     cell.set_key(std::move(key));
                                     cell.set_value(std::move(value));

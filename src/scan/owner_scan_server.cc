@@ -145,7 +145,8 @@ void OwnerScanServer::read_records(const RoundPointer& round, const wire::ScanRe
                   if (!context_.leases.has_leases(owner.mirror.get_config()))
                     return finish_read(*round, read, wire::ScanReadReply::STATUS_NOT_READY);
                   reply.set_instance(instance);
-                  finish_read(*round, read, wire::ScanReadReply::STATUS_OK, std::move(reply));
+                  const wire::ScanReadReply::Status status = reply.status();
+                  finish_read(*round, read, status, std::move(reply));
                 });
 }
 

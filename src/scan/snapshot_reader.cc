@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "scan/owner_scan_round.h"
 #include "transaction/owner_call.h"
+#include "transaction/record_cell.h"
 
 namespace twinstore {
 namespace {
@@ -147,6 +148,10 @@ void SnapshotReader::handle_refusal(Call& call, wire::ScanReadReply::Status stat
                          "the scan's snapshot has expired, or volume {} has lost it; start the scan again",
                          source.volume);
   }
+  // Another copy's snapshot may have a value that was overwritten before it could be repaired.
+  if (status == wire::ScanReadReply::STATUS_DAMAGED &&
+      (owner_instance_ || call.failure_count + 1 >= count_reachable_copies(source.volume)))
+    status_ = make_damaged_value_error(call.read.start_key());
   call.resend_time = {};
 }
 

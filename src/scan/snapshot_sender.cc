@@ -197,6 +197,11 @@ void SnapshotSender::read_next_record(const PagePointer& pending) {
   read.set_max_bytes(UINT32_MAX);
   read.set_priority(static_cast<uint32_t>(kWorkClass));
   snapshot->records->read(node_.node, read, lifetime_.bind([this, pending, &key](wire::ScanReadReply reply) {
+    // The receiver gets the snapshot from another copy, if at all.
+    if (reply.status() != wire::ScanReadReply::STATUS_OK) {
+      offers_[pending->transfer.snapshot_id()].is_trimmed = true;
+      return;
+    }
     v1::Record& record = *pending->page.add_records();
     if (!reply.records().empty()) record = std::move(*reply.mutable_records(0));
     record.set_key(key);

@@ -21,9 +21,12 @@ Result<std::shared_ptr<const SortedRun>> CellBatch::build_run(const CellList& ce
     const auto& [key, value] = *write;
     const bool may_be_indexed = has_values && values_.release_key(space_, key);
     if (value && is_large_value(key, *value)) {
-      const Result<ValueExtent> extent = append_value(key, *value);
+      const std::optional<ValueReference> placeholder = find_placeholder(*value);
+      if (placeholder) findings_.push_back(values_.add_placeholder(space_, key, placeholder->extent));
+      const Result<ValueExtent> extent = placeholder ? placeholder->extent : append_value(key, *value);
       TWINSTORE_TRY_IO(extent);
-      run->add_row(kCellKeyTag, key, encode_reference(*extent, *value));
+      run->add_row(kCellKeyTag, key,
+                   encode_reference(*extent, placeholder ? placeholder->head.get_bytes() : *value));
       index_rows.emplace_back(key, encode_extent(*extent));
       continue;
     }

@@ -18,6 +18,8 @@ class CellBatch {
   Result<std::shared_ptr<const SortedRun>> build_run(const CellList& cells);
 
   [[nodiscard]] uint64_t get_large_value_bytes() const { return large_value_bytes_; }
+  // One for each placeholder among the cells.
+  [[nodiscard]] const std::vector<ValueFinding>& get_findings() const { return findings_; }
 
  private:
   Result<ValueExtent> append_value(std::string_view key, std::string_view value);
@@ -27,6 +29,7 @@ class CellBatch {
   const CellSpace space_;
   std::optional<ValueWriter> writer_;
   uint64_t large_value_bytes_ = 0;
+  std::vector<ValueFinding> findings_;
 };
 
 }  // namespace twinstore

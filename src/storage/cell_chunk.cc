@@ -10,6 +10,7 @@
 #include "disk/disk.h"
 #include "storage/encoding.h"
 #include "storage/log_format.h"
+#include "storage/value_reference.h"
 
 namespace twinstore {
 namespace {
@@ -95,7 +96,12 @@ void ChunkWriter::add_cell(std::string_view key, std::string_view value) {
 }
 
 void ChunkWriter::add_large_cell(std::string_view key, std::string_view value, uint64_t checksum) {
-  if (compresses_ && is_compressible(value)) return add_cell(key, value);
+  if (find_placeholder(value)) {
+    // Release 0.3.0 would store a placeholder as a record. It rejects the chunk for this checksum.
+    checksum = ~compute_checksum(value);
+  } else if (compresses_ && is_compressible(value)) {
+    return add_cell(key, value);
+  }
   if (chunk_.empty()) chunk_.reserve(expected_bytes_ + (expected_bytes_ / 8) + (2 * value.size()));
   chunk_ += value;
   append_integer<uint32_t>(records_, key.size());
@@ -177,6 +183,7 @@ Result<> ChunkReader::read_cells(absl::FunctionRef<Result<>(const ChunkCell&)> v
     } else {
       cell.value = values.read_bytes(value_size & ~kBypassFlag);
       cell.checksum = records.read_integer<uint64_t>();
+      if (find_placeholder(cell.value)) cell.checksum = ~cell.checksum;
       if (compute_checksum(cell.value) != cell.checksum) return make_damage_error("a damaged value");
     }
     if (!records.is_valid()) return make_damage_error("a truncated record");

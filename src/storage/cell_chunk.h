@@ -27,6 +27,7 @@ class ChunkWriter {
 
   void add_cell(std::string_view key, std::string_view value);
   // `checksum` is that of `value`, which bypasses compression unless a sample of it is compressible.
+  // `value` may be the cell's placeholder.
   void add_large_cell(std::string_view key, std::string_view value, uint64_t checksum);
   // For a cell that the receiver takes from its base. `checksum` is that of the value.
   void add_base_cell(std::string_view key, uint64_t checksum);

@@ -193,6 +193,7 @@ Result<> CellDatabase::add_cells(Generation& generation, const CellList* cells,
   TWINSTORE_TRY_IO(run);
   generation.add_rows(std::move(*run), std::move(header), batch.get_large_value_bytes());
   changed_value_bytes_ += batch.get_large_value_bytes();
+  for (const ValueFinding& finding : batch.get_findings()) values_.get_damage().add_finding(finding);
   return {};
 }
 
@@ -324,7 +325,7 @@ Result<CellValue> CellDatabase::read(CellSpace space, std::string_view key) {
   CellValue value;
   TWINSTORE_TRY_IO(check_result(read_stored(space, key, true, value)));
   ValueReader reader(values_.get_directory(), space);
-  if (value) TWINSTORE_TRY_IO(check_result(reader.resolve_reference(key, *value)));
+  if (value) TWINSTORE_TRY_IO(resolve_reference(reader, key, *value));
   return value;
 }
 
@@ -354,7 +355,7 @@ Result<CellPage> CellDatabase::scan(const CellScan& scan, const CellSnapshot* sn
     }
     auto& [key, value] = page.cells.emplace_back(cursor->get_cell_key(), cursor->get_value());
     if (!scan.summarizes_large_cells || !summarize_reference(key, value))
-      TWINSTORE_TRY_IO(check_result(reader.resolve_reference(key, value)));
+      TWINSTORE_TRY_IO(resolve_reference(reader, key, value));
     total_bytes += key.size() + value.size();
     is_full = total_bytes >= scan.max_bytes || page.cells.size() >= scan.max_count;
   }
@@ -471,7 +472,7 @@ Result<bool> CellDatabase::ingest_files(CellSpace space, GenerationFiles files, 
   if (!inherited.files.empty())
     TWINSTORE_TRY_IO(
         check_result(values_.inherit_values({space.volume, space.generation - 1}, space, inherited)));
-  files.has_large_values = values != nullptr || !inherited.files.empty();
+  files.has_large_values |= values != nullptr || !inherited.files.empty();
   TWINSTORE_TRY_IO(check_result((*generation)->ingest_files(std::move(files))));
   cell_cache_->apply_batch({.space = space, .dropped_generation = space.generation});
   expiring_keys_->remove_filters(space.volume, space.generation);

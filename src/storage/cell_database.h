@@ -60,7 +60,8 @@ std::shared_ptr<rocksdb::Cache> create_block_cache(uint64_t capacity_bytes);
 
 // One disk's cells and volume headers: each generation in files of its own, and large values in value files.
 // It has no write-ahead log. cell_recovery.h opens it. Thread-safe. All methods block, except those that
-// start with get, is, set or try. A checksum mismatch is kDataLoss.
+// start with get, is, set or try. A checksum mismatch is kDataLoss, except in a large value, which reads as a
+// placeholder.
 class CellDatabase {
  public:
   CellDatabase(Disk& disk, std::string directory, CellDatabaseOptions options);
@@ -130,6 +131,15 @@ class CellDatabase {
   static void park_cursor(CellSpace space, EncodedKeyRange range, const CellSnapshot* snapshot,
                           std::unique_ptr<RowCursor> cursor);
 
+  // Passes the cell or its placeholder to `visit`. It uses ValueReader::read_uncached().
+  Result<> visit_value(ValueReader& reader, std::string_view key, const ValueReference& reference,
+                       absl::FunctionRef<Result<>(std::string_view)> visit);
+  // See DiskStore.
+  Result<CellValue> read_intact_value(const DamagedValue& value);
+  Result<> repair_value(VolumeId volume, const std::string& key, std::string_view cell);
+  // Forgets the finding if its cell was overwritten or deleted.
+  Result<> recheck_finding(const ValueFinding& finding);
+
   Result<ValueIndexSummary> read_value_index(CellSpace space);
   Result<> flush_generation(Generation& generation);
   // Deletes the cells of `space` from `start_key` on.
@@ -171,6 +181,14 @@ class CellDatabase {
   Result<> limit_buffered_bytes();
   // Reads what the tables hold for the cell, which may be a reference. Returns false if that needs I/O.
   Result<bool> read_stored(CellSpace space, std::string_view key, bool allows_io, CellValue& stored);
+  // That of the cell's latest value. Its checksum is 0 if the cell has no large value.
+  Result<ValueExtent> find_extent(CellSpace space, std::string_view key);
+  // Reads the cell from the device. Returns its placeholder and records the damage if that fails too. See
+  // DamagedValueSet for `is_awaited`.
+  Result<std::string> reread_value(CellSpace space, std::string_view key, const ValueReference& reference,
+                                   bool is_awaited);
+  // Replaces `stored`, which a table holds for the cell `key`, by the cell's value or its placeholder.
+  Result<> resolve_reference(ValueReader& reader, std::string_view key, std::string& stored);
 
   const CellDatabaseOptions options_;
   const std::unique_ptr<CellContext> context_;

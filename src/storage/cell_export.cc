@@ -53,9 +53,10 @@ Result<ExportedCells> export_cells(CellDatabase& database, const CellExport& req
       writer.add_cell(key, stored);
       continue;
     }
-    const Result<std::string_view> value = reader.read_uncached(reference->extent);
-    TWINSTORE_TRY_IO(database.check_result(value));
-    writer.add_large_cell(key, *value, reference->extent.checksum);
+    TWINSTORE_TRY_IO(database.visit_value(reader, key, *reference, [&](std::string_view value) -> Result<> {
+      writer.add_large_cell(key, value, reference->extent.checksum);
+      return {};
+    }));
   }
   TWINSTORE_TRY_IO(database.check_result(cursor->get_status()));
   result.is_last = !cursor->is_valid();

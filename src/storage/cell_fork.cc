@@ -78,10 +78,7 @@ Result<> ValueCatalog::link_files(CellSpace source, CellSpace target) {
     linked.scanned_bytes = found->second.scanned_bytes + found->second.added_bytes;
     linked.sample_keys = found->second.sample_keys;
   }
-  for (const auto& [number, size] : linked.file_sizes) {
-    TWINSTORE_TRY_IO(directory_.disk.link_file(directory_.get_file_path(source, number),
-                                               directory_.get_file_path(target, number)));
-  }
+  for (const auto& [number, size] : linked.file_sizes) TWINSTORE_TRY_IO(link_file(source, target, number));
   TWINSTORE_TRY_IO(directory_.disk.sync_directory(directory_.path));
   const std::lock_guard lock(mutex_);
   spaces_[target] = std::move(linked);
@@ -110,6 +107,7 @@ Result<> CellDatabase::fork_space(const CellFork& fork) {
   TWINSTORE_TRY_IO(values_.link_files(fork.source, fork.batch.space));
   TWINSTORE_TRY_IO(target->load(CellOpenMode::kExisting, nullptr));
   TWINSTORE_TRY_IO(generations_->replace_generations({}, target));
+  values_.get_damage().copy_findings(fork.source.volume, fork.batch.space.volume);
   update_compaction_debt();
   return generations_->register_directory(*target);
 }

@@ -31,6 +31,7 @@ struct CellIngester::Files {
   // Of the keys of `values`.
   std::vector<uint64_t> key_hashes;
   InheritedValues inherited;
+  std::vector<std::pair<std::string, ValueExtent>> placeholders;
   // From before the first inherited value was found, so that the base frees none of them.
   std::unique_ptr<const ReadPins::Pin> base_pin;
   // Before compression.
@@ -130,9 +131,10 @@ Result<> CellIngester::add_base_cells(ByteReader& rows, std::optional<std::strin
         TWINSTORE_TRY_IO(add_reference(cell.key, cell.value, reference->extent));
         continue;
       }
-      const Result<std::string_view> value = values->read_uncached(reference->extent);
-      TWINSTORE_TRY_IO(database_.check_result(value));
-      cell = {cell.key, *value, reference->extent.checksum};
+      TWINSTORE_TRY_IO(database_.visit_value(*values, cell.key, *reference, [&](std::string_view value) {
+        return add_cell({cell.key, value, reference->extent.checksum});
+      }));
+      continue;
     }
     TWINSTORE_TRY_IO(add_cell(cell));
   }
@@ -150,6 +152,10 @@ Result<> CellIngester::add_cell(const ChunkCell& cell) {
   files.row_key.replace(1, std::string::npos, cell.key);
   if (is_expiring_row(files.row_key)) return files.outcomes.add_row({files.row_key, cell.value});
   if (!is_large_value(cell.key, cell.value)) return files.cells.add_row({files.row_key, cell.value});
+  if (const std::optional<ValueReference> placeholder = find_placeholder(cell.value)) {
+    files.placeholders.emplace_back(cell.key, placeholder->extent);
+    return add_reference(cell.key, cell.value, placeholder->extent);
+  }
   if (!files.values) {
     ValueCatalog& catalog = database_.get_values();
     Result<ValueWriter> writer = ValueWriter::open(catalog.get_directory(), space_, catalog.reserve_number(),
@@ -187,6 +193,11 @@ Result<IngestResult> CellIngester::ingest_files() {
   for (const TableWriter* table : {&files->cells, &files->index}) {
     if (!table->is_empty()) contents.tables.push_back(table->get_file());
   }
+  std::vector<ValueFinding> findings;
+  findings.reserve(files->placeholders.size());
+  for (const auto& [key, extent] : files->placeholders)
+    findings.push_back(database_.get_values().add_placeholder(space_, key, extent));
+  contents.has_large_values = !findings.empty();
   const Result<bool> is_ingested =
       database_.ingest_files(space_, std::move(contents), files->values ? &*files->values : nullptr,
                              files->key_hashes, files->inherited);
@@ -197,6 +208,7 @@ Result<IngestResult> CellIngester::ingest_files() {
     progress_.discard_buffered();
     return IngestResult();
   }
+  for (const ValueFinding& finding : findings) database_.get_values().get_damage().add_finding(finding);
   ingested_bytes_ += files->byte_count;
   return progress_.mark_durable();
 }

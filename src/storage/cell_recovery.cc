@@ -14,9 +14,10 @@ namespace {
 
 bool is_data_loss(const auto& result) { return !result && result.error().code == ErrorCode::kDataLoss; }
 
-// Omits the checksums in RocksDB's message, which vary if a block returns other wrong bytes in each read.
+// Omits the checksums in RocksDB's message, which vary if a block returns other wrong bytes in each read,
+// and the MANIFEST, which it names only if the opening of the database met the damage.
 std::string identify_damage(const Error& error) {
-  static const std::regex checksum_field("(stored|computed|type) = [0-9]+");
+  static const std::regex checksum_field("(stored|computed|type) = [0-9]+| in file [^ ]*/MANIFEST-[0-9]+");
   return std::regex_replace(error.message, checksum_field, "");
 }
 
@@ -122,7 +123,11 @@ Result<> survey_volume(CellDatabase& database, VolumeId volume, const std::share
       const auto generation =
           load_generation(context, entry->first, entry->second, shared, CellOpenMode::kReadOnly);
       TWINSTORE_TRY_IO(generation);
-      if (verify_checksums) TWINSTORE_TRY_IO(verify_generation(database, **generation));
+      if (verify_checksums) {
+        const auto findings = verify_generation(database, **generation);
+        TWINSTORE_TRY_IO(findings);
+        std::ranges::copy(*findings, std::back_inserter(survey.damaged_values));
+      }
       return (*generation)->get_view()->header;
     });
     TWINSTORE_TRY_IO(header);
@@ -268,6 +273,8 @@ Result<> open_cells(CellDatabase& database, CellSurvey survey,
     TWINSTORE_TRY_IO(database.check_result(generation));
     generations.push_back(std::move(*generation));
   }
+  for (const ValueFinding& finding : survey.damaged_values)
+    database.get_values().get_damage().add_finding(finding);
   return database.open(catalog, generations, *shared);
 }
 

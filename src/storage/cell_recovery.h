@@ -25,6 +25,8 @@ struct CellSurvey {
   bool is_catalog_damaged = false;
   // One description for each finding.
   std::vector<std::string> damage;
+  // These do not count as damage to their volumes.
+  std::vector<ValueFinding> damaged_values;
 };
 
 // Gives a new disk an empty catalog. Does nothing if the cell directory has other files.

@@ -19,6 +19,7 @@ constexpr size_t kMaxBacklogBytes = size_t{1} << 30;
 constexpr size_t kBackpressureBytes = size_t{128} << 20;
 constexpr Duration kBackpressureStep = 150ms;
 constexpr Duration kStallPollInterval = 10ms;
+constexpr Duration kRepairPollInterval = 10ms;
 
 class SnapshotOwner final : public StoreSnapshot {
  public:
@@ -196,10 +197,46 @@ void CellStore::execute_read(WorkQueue& queue, VolumeId volume, WorkClass work_c
 
 void CellStore::read(CellSpace space, std::string key, WorkClass work_class,
                      std::function<void(CellValue)> done) {
-  execute_read(
-      get_read_queue(work_class), space.volume, work_class,
-      [database = database_, space, key = std::move(key)] { return database->read(space, key); },
+  start_read(space, std::move(key), work_class, true, std::move(done));
+}
+
+void CellStore::start_read(CellSpace space, std::string key, WorkClass work_class, bool may_wait,
+                           std::function<void(CellValue)> done) {
+  auto read_cell = [database = database_, space, key] { return database->read(space, key); };
+  execute_read<CellValue>(get_read_queue(work_class), space.volume, work_class, std::move(read_cell),
+                          [=, this, key = std::move(key), done = std::move(done)](CellValue cell) {
+                            const auto placeholder =
+                                may_wait && cell ? find_placeholder(*cell) : std::nullopt;
+                            if (!placeholder) return done(std::move(cell));
+                            wait_for_repairs({{space.volume, key, placeholder->extent.checksum}},
+                                             [=, this] { start_read(space, key, work_class, false, done); });
+                          });
+}
+
+// It always waits once, which also paces a caller that repeats its read.
+void CellStore::wait_for_repairs(std::vector<DamagedValue> values, Task done) {
+  executor_.schedule(
+      kRepairPollInterval, [this, values = std::move(values), done = std::move(done)]() mutable {
+        const DamagedValueSet& damage = database_->get_values().get_damage();
+        std::erase_if(values, [&](const DamagedValue& value) { return !damage.is_repair_awaited(value); });
+        values.empty() ? done() : wait_for_repairs(std::move(values), std::move(done));
+      });
+}
+
+void CellStore::read_intact_value(DamagedValue value, std::function<void(CellValue)> done) {
+  executor_.execute(
+      background_read_queue_, WorkClass::kBatch,
+      [database = database_, value = std::move(value)] { return database->read_intact_value(value); },
       std::move(done));
+}
+
+void CellStore::repair_value(VolumeId volume, std::string key, std::string cell) {
+  executor_.execute(
+      write_queue_, WorkClass::kCounter,
+      [database = database_, volume, key = std::move(key), cell = std::move(cell)] {
+        return database->repair_value(volume, key, cell);
+      },
+      [] {});
 }
 
 void CellStore::read_head(CellSpace space, std::string key, WorkClass work_class,
@@ -216,11 +253,24 @@ const CellSnapshot* CellStore::find_handle(const StoreSnapshot* snapshot, CellSp
 }
 
 void CellStore::scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done) {
+  // The cells that it has consumed must not be offered again.
+  const bool may_wait = !scan.try_consume_cell;
+  start_scan(std::move(scan), work_class, may_wait, std::move(done));
+}
+
+void CellStore::start_scan(CellScan scan, WorkClass work_class, bool may_wait,
+                           std::function<void(CellPage)> done) {
   const CellSnapshot* handle = find_handle(scan.snapshot.get(), scan.space);
   const VolumeId volume = scan.space.volume;
-  std::function<void(CellPage)> on_page = [cancellation = scan.cancellation,
-                                           done = std::move(done)](CellPage page) {
-    if (!cancellation.is_cancelled()) done(std::move(page));
+  std::function<void(CellPage)> on_page = [=, this, done = std::move(done)](CellPage page) {
+    if (scan.cancellation.is_cancelled()) return;
+    std::vector<DamagedValue> damaged;
+    for (const auto& [key, cell] : page.cells) {
+      if (const auto placeholder = may_wait ? find_placeholder(cell) : std::nullopt)
+        damaged.push_back({volume, key, placeholder->extent.checksum});
+    }
+    if (damaged.empty()) return done(std::move(page));
+    wait_for_repairs(std::move(damaged), [=, this] { start_scan(scan, work_class, false, done); });
   };
   WorkQueue& queue = scan.summarizes_large_cells && work_class != WorkClass::kCounter
                          ? summary_scan_queue_

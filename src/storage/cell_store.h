@@ -32,6 +32,8 @@ class CellStore {
   void read_head(CellSpace space, std::string key, WorkClass work_class,
                  std::function<void(std::optional<CellHead>)> done);
   void scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done);
+  void read_intact_value(DamagedValue value, std::function<void(CellValue)> done);
+  void repair_value(VolumeId volume, std::string key, std::string cell);
 
   // Null if `snapshot` is. It must have captured `space`.
   [[nodiscard]] const CellSnapshot* find_handle(const StoreSnapshot* snapshot, CellSpace space) const;
@@ -74,6 +76,11 @@ class CellStore {
   WriteGroup& get_open_group();
   void start_write();
   void start_flush();
+  // With `may_wait`, these start again once the repair of a damaged value has finished or timed out.
+  void start_read(CellSpace space, std::string key, WorkClass work_class, bool may_wait,
+                  std::function<void(CellValue)> done);
+  void start_scan(CellScan scan, WorkClass work_class, bool may_wait, std::function<void(CellPage)> done);
+  void wait_for_repairs(std::vector<DamagedValue> values, Task done);
   WorkQueue& get_read_queue(WorkClass work_class);
   // Runs the blocking `work`, and records its cost if it serves a counter.
   template <typename Value, typename Work>

@@ -18,16 +18,31 @@ constexpr uint64_t kOutcomeNumberBase = uint64_t{1} << 31;
 constexpr uint64_t kValueNumberBase = uint64_t{1} << 62;
 
 // Checks the live values of one file, or of all. The bytes between them may be holes.
-Result<> verify_values(CellDatabase& database, CellSpace space, RowCursor& index,
-                       std::optional<ValueFileNumber> number) {
+Result<std::set<ValueExtent>> verify_values(CellDatabase& database, CellSpace space, RowCursor& index,
+                                            std::optional<ValueFileNumber> number) {
   Result<ValueIndexSummary> summary = summarize_value_index(index);
   TWINSTORE_TRY_IO(summary);
+  std::erase_if(summary->extents,
+                [&](const ValueExtent& extent) { return extent.file != number.value_or(extent.file); });
   std::ranges::sort(summary->extents);
-  ValueReader reader(database.get_values().get_directory(), space);
-  for (const ValueExtent& extent : summary->extents) {
-    if (extent.file == number.value_or(extent.file)) TWINSTORE_TRY_IO(reader.read_uncached(extent));
+  std::set<ValueExtent> suspects;
+  return find_suspect_extents(database, space, summary->extents, suspects).map([&] { return suspects; });
+}
+
+// Each value has a reader of its own, so that no failed read ahead counts against it.
+Result<std::vector<ValueFinding>> reread_values(CellDatabase& database, CellSpace space, RowCursor& index,
+                                                const std::set<ValueExtent>& suspects) {
+  std::vector<ValueFinding> findings;
+  for (; !suspects.empty() && index.is_valid(); index.advance()) {
+    const ValueExtent extent = decode_extent(index.get_value());
+    if (!suspects.contains(extent)) continue;
+    ValueReader reader(database.get_values().get_directory(), space);
+    const Result<std::string_view> value = reader.read_uncached(extent);
+    if (value) continue;
+    if (value.error().code != ErrorCode::kDataLoss) return tl::unexpected(value.error());
+    findings.push_back({space.volume, std::string(index.get_cell_key()), extent, value.error().message});
   }
-  return {};
+  return index.get_status().map([&] { return std::move(findings); });
 }
 
 std::vector<CellFile> list_generation_files(const Generation& generation) {
@@ -136,15 +151,42 @@ std::vector<CellFile> list_cell_files(CellDatabase& database) {
 Result<> verify_cell_file(CellDatabase& database, const CellFile& file) {
   if (file.number < kValueNumberBase) return database.check_result(verify_table(database, file));
   const ValueFileNumber number = file.number - kValueNumberBase;
-  for (const CellSpace space : database.get_values().list_file_spaces(number)) {
-    const ReadPins::Pin pin(database.get_read_pins(), space);
-    const std::unique_ptr<RowCursor> index = database.create_cursor(space, get_tag_range(kValueIndexTag));
-    TWINSTORE_TRY_IO(database.check_result(verify_values(database, space, *index, number)));
+  for (const CellSpace space : database.get_values().list_file_spaces(number))
+    TWINSTORE_TRY_IO(verify_value_file(database, space, number));
+  return {};
+}
+
+Result<> find_suspect_extents(CellDatabase& database, CellSpace space, std::span<const ValueExtent> extents,
+                              std::set<ValueExtent>& suspects) {
+  ValueReader reader(database.get_values().get_directory(), space);
+  for (const ValueExtent& extent : extents) {
+    const Result<std::string_view> value = reader.read_uncached(extent);
+    if (value) continue;
+    if (value.error().code != ErrorCode::kDataLoss) return tl::unexpected(value.error());
+    suspects.insert(extent);
   }
   return {};
 }
 
-Result<> verify_generation(CellDatabase& database, Generation& generation) {
+Result<std::vector<ValueFinding>> confirm_value_damage(CellDatabase& database, CellSpace space,
+                                                       const std::set<ValueExtent>& suspects) {
+  const ReadPins::Pin pin(database.get_read_pins(), space);
+  auto findings =
+      reread_values(database, space, *database.create_cursor(space, get_tag_range(kValueIndexTag)), suspects);
+  TWINSTORE_TRY_IO(database.check_result(findings));
+  for (const ValueFinding& finding : *findings) database.get_values().get_damage().add_finding(finding);
+  return findings;
+}
+
+Result<std::vector<ValueFinding>> verify_value_file(CellDatabase& database, CellSpace space,
+                                                    ValueFileNumber number) {
+  const auto suspects =
+      verify_values(database, space, *database.create_cursor(space, get_tag_range(kValueIndexTag)), number);
+  TWINSTORE_TRY_IO(database.check_result(suspects));
+  return confirm_value_damage(database, space, *suspects);
+}
+
+Result<std::vector<ValueFinding>> verify_generation(CellDatabase& database, Generation& generation) {
   // A block that was damaged in memory, before it was written, has a matching file checksum. Blocks are
   // verified first, because their errors have an offset, which tells repeated damage from two transient
   // faults.
@@ -159,8 +201,11 @@ Result<> verify_generation(CellDatabase& database, Generation& generation) {
     TWINSTORE_TRY_IO(read_rows(file->create_cursor(get_data_range())));
   for (const CellFile& file : list_generation_files(generation))
     TWINSTORE_TRY_IO(convert_missing_file(verify_file_checksum(database.get_context().disk, file)));
-  return verify_values(database, generation.get_id().space,
-                       *generation.create_cursor(get_tag_range(kValueIndexTag)), std::nullopt);
+  const CellSpace space = generation.get_id().space;
+  const auto open_index = [&] { return generation.create_cursor(get_tag_range(kValueIndexTag)); };
+  return verify_values(database, space, *open_index(), std::nullopt).and_then([&](const auto& suspects) {
+    return reread_values(database, space, *open_index(), suspects);
+  });
 }
 
 Result<ValueIndexSummary> summarize_value_index(RowCursor& cursor) {

@@ -10,6 +10,7 @@
 #include "storage/generation_state.h"
 #include "storage/resident_indexes.h"
 #include "storage/space_reserve.h"
+#include "storage/value_audit.h"
 #include "storage/value_log_verifier.h"
 #include "storage/write_reservations.h"
 
@@ -37,7 +38,8 @@ class DirectoryStore final : public DiskStore {
              std::move(recovered.writer)),
         value_log_(executor_, options_.pool, log_, cells_, recovered.database, recovered.value_files),
         verifier_(executor_, options_.pool, *options_.disk, log_.get_catalog(), recovered.database,
-                  options_.scrub_interval, recovered.verification),
+                  options_.scrub_interval, recovered.verification, value_log_),
+        value_audit_(executor_, options_.pool, recovered.database, recovered.has_verified_values),
         space_(executor_, options_.pool, *options_.disk, recovered.database),
         load_meter_(executor_, options_.pool, *options_.disk),
         maintenance_(executor_, options_.pool, cells_, recovered.database, options_.reclaim_interval,
@@ -50,10 +52,10 @@ class DirectoryStore final : public DiskStore {
 
   ~DirectoryStore() override {
     options_.session->close();
-    std::vector<Task> close_tasks{log_.create_close_task(),       verifier_.create_close_task(),
-                                  space_.create_close_task(),     maintenance_.create_close_task(),
-                                  transfers_.create_close_task(), load_meter_.create_close_task(),
-                                  value_log_.create_close_task(), cells_.create_close_task()};
+    std::vector<Task> close_tasks{
+        log_.create_close_task(),         verifier_.create_close_task(),    space_.create_close_task(),
+        maintenance_.create_close_task(), transfers_.create_close_task(),   load_meter_.create_close_task(),
+        value_log_.create_close_task(),   value_audit_.create_close_task(), cells_.create_close_task()};
     options_.close_queue.submit(WorkClass::kCounter, [disk = options_.disk, lock = std::move(directory_lock_),
                                                       close_tasks = std::move(close_tasks)] {
       for (const Task& close : close_tasks) close();
@@ -84,6 +86,8 @@ class DirectoryStore final : public DiskStore {
     health.load = load_meter_.get_load();
     health.is_migrating = cells_.get_database().is_migrating();
     health.quarantined_bytes = quarantined_bytes_;
+    health.unrepaired_value_count = get_damage().get_unrepaired_count();
+    health.has_unverified_values = value_audit_.is_pass_running();
     health.last_verification_micros = verifier_.get_finish_micros();
     return health;
   }
@@ -147,6 +151,16 @@ class DirectoryStore final : public DiskStore {
     if (is_running()) cells_.scan(std::move(scan), work_class, std::move(done));
   }
 
+  std::vector<DamagedValue> take_due_repairs(size_t max_count) override {
+    return get_damage().take_due_repairs(max_count);
+  }
+  void read_intact_value(DamagedValue value, std::function<void(CellValue)> done) override {
+    if (is_running()) cells_.read_intact_value(std::move(value), std::move(done));
+  }
+  void repair_value(VolumeId volume, std::string key, std::string cell) override {
+    if (is_running()) cells_.repair_value(volume, std::move(key), std::move(cell));
+  }
+
   void export_cells(CellExport request, WorkClass work_class,
                     std::function<void(ExportedCells)> done) override {
     if (is_running()) transfers_.export_cells(std::move(request), work_class, std::move(done));
@@ -173,6 +187,9 @@ class DirectoryStore final : public DiskStore {
  private:
   [[nodiscard]] bool is_running() const { return !options_.session->is_stopped(); }
 
+  [[nodiscard]] DamagedValueSet& get_damage() const {
+    return cells_.get_database().get_values().get_damage();
+  }
   [[nodiscard]] SpaceBudget& get_budget() const { return cells_.get_database().get_budget(); }
   [[nodiscard]] uint64_t get_capacity_bytes() const { return get_budget().get_capacity_bytes(); }
 
@@ -206,6 +223,7 @@ class DirectoryStore final : public DiskStore {
                           verifier_.get_open_segment());
     verifier_.advance_verification();
     value_verifier_.advance_verification(options_.scrub_interval);
+    value_audit_.advance_audit();
     maintenance_.update_large_volumes();
     load_meter_.update_load(cells_.take_read_costs());
     executor_.schedule(kMaintenanceInterval, [this] { run_maintenance(); });
@@ -219,6 +237,7 @@ class DirectoryStore final : public DiskStore {
   ValueLog value_log_;
   ValueLogVerifier value_verifier_{executor_.get_runtime(), log_, value_log_};
   DiskVerifier verifier_;
+  ValueAudit value_audit_;
   SpaceMonitor space_;
   DiskLoadMeter load_meter_;
   CellMaintenance maintenance_;

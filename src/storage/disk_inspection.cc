@@ -21,6 +21,8 @@ Result<> inspect_cells(Disk& disk, uint64_t min_sequence, DiskInspection& inspec
   TWINSTORE_TRY_IO(survey);
   for (const auto& [id, header] : survey->headers) inspection.volumes[id].header = header->header;
   std::ranges::copy(survey->damage, std::back_inserter(inspection.damage));
+  std::ranges::transform(survey->damaged_values, std::back_inserter(inspection.damage),
+                         &ValueFinding::describe);
   return {};
 }
 

@@ -11,6 +11,7 @@
 #include "storage/identity_files.h"
 #include "storage/log_recovery.h"
 #include "storage/space_reserve.h"
+#include "storage/value_audit.h"
 #include "upgrade/storage/cell_replacement.h"
 
 namespace twinstore {
@@ -127,6 +128,9 @@ Result<RecoveredDisk> recover_disk(Disk& disk, const DiskClaim& claim, const Cel
   auto writer = open_writer(disk, *log);
   TWINSTORE_TRY_IO(writer);
   TWINSTORE_TRY_IO(grow_reserve(disk));
+  const Result<bool> has_verified_values = disk.has_path(get_verified_values_path(disk));
+  TWINSTORE_TRY_IO(has_verified_values);
+  if (!*has_verified_values) TWINSTORE_TRY_IO(repair_reused_files(*database, value_files->files));
   const auto verification = read_verification_progress(disk);
   TWINSTORE_TRY_IO(verification);
   const auto quarantined_bytes = disk.measure_directory(get_quarantine_directory(disk));
@@ -141,7 +145,8 @@ Result<RecoveredDisk> recover_disk(Disk& disk, const DiskClaim& claim, const Cel
                        .writer = std::move(*writer),
                        .database = database,
                        .verification = *verification,
-                       .quarantined_bytes = *quarantined_bytes};
+                       .quarantined_bytes = *quarantined_bytes,
+                       .has_verified_values = *has_verified_values};
 }
 
 }  // namespace twinstore

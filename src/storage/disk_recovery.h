@@ -20,6 +20,8 @@ struct RecoveredDisk {
   std::shared_ptr<CellDatabase> database;
   VerificationProgress verification;
   uint64_t quarantined_bytes = 0;
+  // See kVerifiedValuesName.
+  bool has_verified_values = false;
 };
 
 // Fails if another process has the disk open.

@@ -22,8 +22,17 @@ Result<> verify_manifest(Disk& disk) {
   return make_error(catalog.error().code, "cannot verify the manifest: {}", catalog.error().message);
 }
 
+void add_file_references(const LogFrame& frame, FileReferences& references) {
+  for (const LogRecord& record : frame.records) {
+    if (record.type != RecordType::kEntry) continue;
+    const SpannedEntry entry = decode_spanned_entry(record.payload).value_or(SpannedEntry());
+    for (const ValueSpan& span : entry.spans)
+      references[{record.volume, span.file}] = {record.epoch, record.index, record.index};
+  }
+}
+
 // Returns false if the file does not exist.
-Result<bool> verify_segment(Disk& disk, SegmentId segment, LogCatalog expected) {
+Result<bool> verify_segment(Disk& disk, SegmentId segment, LogCatalog expected, FileReferences& references) {
   const std::string path = get_segment_path(disk, segment);
   const auto file = disk.open_file(path, FileAccess::kReadDirect);
   if (!file && file.error().code == ErrorCode::kNotFound) return false;
@@ -40,8 +49,10 @@ Result<bool> verify_segment(Disk& disk, SegmentId segment, LogCatalog expected) 
   TWINSTORE_TRY_IO(salt);
   TWINSTORE_TRY_IO(data);
   LogCatalog readable;
-  scan_frames(*data, *salt, kFirstFrameOffset,
-              [&](const LogFrame& frame) { readable.add_entries(segment, frame); });
+  scan_frames(*data, *salt, kFirstFrameOffset, [&](const LogFrame& frame) {
+    readable.add_entries(segment, frame);
+    add_file_references(frame, references);
+  });
   const Result<> checked = check_readable_entries(segment, std::move(expected), readable);
   if (checked) return true;
   return report_corruption(disk, path, checked.error().message);
@@ -61,11 +72,12 @@ Result<VerificationProgress> read_verification_progress(Disk& disk) {
 
 DiskVerifier::DiskVerifier(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool, Disk& disk,
                            const LogCatalog& catalog, std::shared_ptr<CellDatabase> database,
-                           Duration interval, VerificationProgress progress)
+                           Duration interval, VerificationProgress progress, ValueLog& values)
     : executor_(executor),
       disk_(disk),
       catalog_(catalog),
       database_(std::move(database)),
+      values_(values),
       interval_(interval),
       queue_(pool, 1),
       progress_(progress),
@@ -130,17 +142,19 @@ void DiskVerifier::verify_next_file() {
   }
   const SegmentId segment = progress_.segment = std::get<SegmentId>(pending.file);
   open_segment_ = segment;
+  const auto references = std::make_shared<FileReferences>();
   run_step(
-      [&disk = disk_, segment, expected = catalog_.select_segment(segment)]() -> Result<bool> {
+      [&disk = disk_, segment, references, expected = catalog_.select_segment(segment)]() -> Result<bool> {
         if (expected.segment_ends.empty()) return false;
-        return verify_segment(disk, segment, expected);
+        return verify_segment(disk, segment, expected, *references);
       },
-      [this, segment](bool exists) {
+      [this, segment, references](bool exists) {
         open_segment_ = 0;
         // A trimmed segment leaves the catalog before its file is deleted.
         if (!exists && catalog_.segment_ends.contains(segment)) {
           return executor_.get_session().fail(fmt::format("log segment {} is missing", segment));
         }
+        values_.check_files(*references);
         finish_file();
       });
 }

@@ -7,6 +7,7 @@
 #include "storage/cell_file.h"
 #include "storage/disk_session.h"
 #include "storage/log_catalog.h"
+#include "storage/value_log.h"
 
 namespace twinstore {
 
@@ -24,12 +25,13 @@ struct VerificationProgress {
 Result<VerificationProgress> read_verification_progress(Disk& disk);
 
 // Reads the manifests and every log segment, table and value file from the device at least once per
-// `interval`, one file at a time, and fails the disk on a checksum mismatch. Use it on the event loop.
+// `interval`, one file at a time, and fails the disk on a checksum mismatch outside a large value. Use it on
+// the event loop.
 class DiskVerifier {
  public:
   DiskVerifier(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool, Disk& disk,
                const LogCatalog& catalog, std::shared_ptr<CellDatabase> database, Duration interval,
-               VerificationProgress progress);
+               VerificationProgress progress, ValueLog& values);
 
   // Call periodically. Starts the next step if it is due.
   void advance_verification();
@@ -61,6 +63,7 @@ class DiskVerifier {
   Disk& disk_;
   const LogCatalog& catalog_;
   const std::shared_ptr<CellDatabase> database_;
+  ValueLog& values_;
   Duration interval_;
   WorkQueue queue_;
   VerificationProgress progress_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "disk/aligned_buffer.h"
+#include "storage/cell_verification.h"
 #include "storage/generation_set.h"
 
 namespace twinstore {
@@ -39,6 +40,13 @@ std::vector<ByteRange> intersect_ranges(std::span<const ByteRange> left, std::sp
     left = left.subspan(1);
   }
   return ranges;
+}
+
+// A missing file, which damages only its values, has no size and no link.
+Result<FileSize> measure_value_file(const ValueDirectory& directory, CellSpace space,
+                                    ValueFileNumber number) {
+  const Result<FileSize> size = directory.disk.measure_file(directory.get_file_path(space, number));
+  return !size && size.error().code == ErrorCode::kNotFound ? FileSize() : size;
 }
 
 // The bytes in the generation's tables that its unflushed deletions may hide.
@@ -105,14 +113,13 @@ Result<> SpaceReclaimer::find_value_garbage(CellSpace space) {
   std::vector<ValueExtent>& extents = summary->extents;
   std::ranges::sort(extents);
 
-  // The last value of each file shows whether the file is missing or truncated.
-  ValueReader reader(values.get_directory(), space);
-  for (auto extent = extents.begin(); extent != extents.end(); ++extent) {
-    const auto file = file_sizes.find(extent->file);
-    const bool is_last = extent + 1 == extents.end() || (extent + 1)->file != extent->file;
-    if (is_last && (file == file_sizes.end() || file->second < extent->offset + extent->size))
-      TWINSTORE_TRY_IO(database_.check_result(reader.read_uncached(*extent)));
-  }
+  // These values were written during the scan, or their file is missing or truncated.
+  std::set<ValueExtent> suspects;
+  std::ranges::copy_if(extents, std::inserter(suspects, suspects.end()), [&](const ValueExtent& extent) {
+    const auto file = file_sizes.find(extent.file);
+    return file == file_sizes.end() || file->second < extent.offset + extent.size;
+  });
+  TWINSTORE_TRY_IO(confirm_value_damage(database_, space, suspects));
 
   std::vector<FileGarbage>& files = garbage_[space] = {};
   for (const auto& [number, size] : file_sizes) {
@@ -121,8 +128,7 @@ Result<> SpaceReclaimer::find_value_garbage(CellSpace space) {
     FileGarbage file{.number = number, .size = size};
     if (!live.empty()) file.holes = find_holes(live, size);
     if (!live.empty() && file.holes.empty()) continue;
-    const auto usage =
-        values.get_directory().disk.measure_file(values.get_directory().get_file_path(space, number));
+    const auto usage = measure_value_file(values.get_directory(), space, number);
     TWINSTORE_TRY_IO(usage);
     uint64_t kept_bytes = live.empty() ? 0 : usage->logical_bytes;
     for (const ByteRange& hole : file.holes) kept_bytes -= std::min(kept_bytes, hole.size);
@@ -173,10 +179,10 @@ Result<> SpaceReclaimer::punch_released_holes(ValueFileNumber number) {
   if (holes.empty()) return {};
   Disk& disk = values.get_directory().disk;
   const std::string path = values.get_directory().get_file_path(spaces[0], number);
-  const Result<FileSize> size = disk.measure_file(path);
+  const Result<FileSize> size = measure_value_file(values.get_directory(), spaces[0], number);
   TWINSTORE_TRY_IO(size);
   // A link that no space has, as in the quarantine, may need any byte.
-  if (size->link_count > spaces.size()) return {};
+  if (size->link_count == 0 || size->link_count > spaces.size()) return {};
   if (spaces.size() == 1) released_holes_.erase(number);
   return disk.punch_holes(path, holes);
 }

@@ -1,7 +1,9 @@
 #include "storage/value_catalog.h"
 
 #include <algorithm>
+#include <ranges>
 
+#include "storage/disk_layout.h"
 #include "storage/log_format.h"
 
 namespace twinstore {
@@ -52,7 +54,7 @@ Result<> ValueCatalog::remove_temporary_files() {
   const auto names = directory_.disk.list_directory(directory_.path);
   TWINSTORE_TRY_IO(names);
   for (const std::string& name : *names) {
-    if (name.ends_with(kTemporarySuffix))
+    if (name.ends_with(kTemporarySuffix) && name != kVerifiedValuesName)
       TWINSTORE_TRY_IO(directory_.disk.remove_file(directory_.path + '/' + name));
   }
   return {};
@@ -73,8 +75,17 @@ Result<ValueWriter> ValueCatalog::open_writer(CellSpace space) {
   const bool is_new = state.active_file == 0 || state.file_sizes[state.active_file] >= kMaxValueFileBytes;
   if (is_new) state.active_file = ++last_number_;
   const ValueFileNumber number = state.active_file;
+  const uint64_t size = is_new ? 0 : state.file_sizes[number];
   lock.unlock();
-  return ValueWriter::open(directory_, space, number, is_new ? FileAccess::kCreate : FileAccess::kUpdate);
+  auto writer =
+      ValueWriter::open(directory_, space, number, is_new ? FileAccess::kCreate : FileAccess::kUpdate);
+  if (is_new || (writer ? writer->get_size() == size : writer.error().code != ErrorCode::kNotFound))
+    return writer;
+  // The file is missing or truncated.
+  lock.lock();
+  spaces_[space].active_file = 0;
+  lock.unlock();
+  return open_writer(space);
 }
 
 void ValueCatalog::add_values(CellSpace space, const ValueWriter& writer, uint64_t value_bytes,
@@ -160,16 +171,12 @@ bool ValueCatalog::can_inherit_values(CellSpace space) const {
 }
 
 Result<> ValueCatalog::inherit_values(CellSpace source, CellSpace target, const InheritedValues& values) {
-  std::vector<ValueFileNumber> new_files;
   {
     const std::lock_guard lock(mutex_);
     Space& source_state = spaces_[source];
     Space& state = spaces_[target];
-    for (const ValueFileNumber number : values.files) {
-      const auto file = source_state.file_sizes.find(number);
-      if (file == source_state.file_sizes.end())
-        return make_error(ErrorCode::kDataLoss, "{} is missing", directory_.get_file_path(source, number));
-      if (state.file_sizes.insert_or_assign(number, file->second).second) new_files.push_back(number);
+    for (const auto& [number, size] : source_state.file_sizes) {
+      if (values.files.contains(number)) state.file_sizes[number] = size;
     }
     // A file that several spaces link never grows, unless the log appends to it.
     source_state.active_file = 0;
@@ -177,11 +184,31 @@ Result<> ValueCatalog::inherit_values(CellSpace source, CellSpace target, const 
     state.filter.add_hashes(values.key_hashes);
     state.needs_scan = true;
   }
-  for (const ValueFileNumber number : new_files) {
-    TWINSTORE_TRY_IO(directory_.disk.link_file(directory_.get_file_path(source, number),
-                                               directory_.get_file_path(target, number)));
+  for (const ValueFileNumber number : values.files) TWINSTORE_TRY_IO(link_file(source, target, number));
+  return directory_.disk.sync_directory(directory_.path);
+}
+
+Result<> ValueCatalog::link_file(CellSpace source, CellSpace target, ValueFileNumber number) const {
+  Disk& disk = directory_.disk;
+  const std::string source_path = directory_.get_file_path(source, number);
+  const std::string target_path = directory_.get_file_path(target, number);
+  const Result<FileSize> file = disk.measure_file(source_path);
+  if (!file && file.error().code == ErrorCode::kNotFound) return {};
+  TWINSTORE_TRY_IO(file);
+  if (const Result<FileSize> existing = disk.measure_file(target_path)) {
+    if (existing->inode == file->inode) return {};
+    TWINSTORE_TRY_IO(disk.remove_file(target_path));
   }
-  return new_files.empty() ? Result<>() : directory_.disk.sync_directory(directory_.path);
+  return disk.link_file(source_path, target_path);
+}
+
+ValueFinding ValueCatalog::add_placeholder(CellSpace space, std::string_view key, const ValueExtent& extent) {
+  const uint64_t key_hash = compute_checksum(key);
+  const std::lock_guard lock(mutex_);
+  Space& state = spaces_[space];
+  state.added_bytes += extent.size;
+  state.filter.add_hashes({&key_hash, 1});
+  return {space.volume, std::string(key), extent, "it was damaged in the source of this copy"};
 }
 
 bool ValueCatalog::has_values(CellSpace space) const {
@@ -263,7 +290,15 @@ bool ValueCatalog::remove_file(CellSpace space, ValueFileNumber number, uint64_t
 
 void ValueCatalog::remove_empty_space(CellSpace space) {
   const std::lock_guard lock(mutex_);
-  if (spaces_.at(space).file_sizes.empty()) spaces_.erase(space);
+  const Space& state = spaces_.at(space);
+  // Its index may still list values whose files are missing.
+  if (state.file_sizes.empty() && state.scanned_bytes + state.added_bytes == 0) spaces_.erase(space);
+}
+
+std::vector<CellSpace> ValueCatalog::list_spaces() const {
+  const std::lock_guard lock(mutex_);
+  const auto ids = std::views::keys(spaces_);
+  return {ids.begin(), ids.end()};
 }
 
 std::map<CellSpace, ValueFileSizes> ValueCatalog::list_files() const {

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "storage/key_filter.h"
+#include "storage/value_damage.h"
 #include "storage/value_file.h"
 #include "storage/value_log_index.h"
 
@@ -50,6 +51,7 @@ class ValueCatalog {
   void add_values(CellSpace space, const ValueWriter& writer, uint64_t value_bytes,
                   std::span<const uint64_t> key_hashes);
 
+  [[nodiscard]] DamagedValueSet& get_damage() { return damage_; }
   [[nodiscard]] ValueLogIndex& get_log_index() { return log_index_; }
   // Like a write and add_values(), but without writing, if the log has the cell's value in one of its files.
   // Blocks.
@@ -67,6 +69,9 @@ class ValueCatalog {
   // Like a write and add_values(), but by durable links to files of `source`. Requires can_inherit_values().
   // Blocks.
   Result<> inherit_values(CellSpace source, CellSpace target, const InheritedValues& values);
+
+  // Call before `space` stores a placeholder. Record the returned finding once it is visible.
+  ValueFinding add_placeholder(CellSpace space, std::string_view key, const ValueExtent& extent);
 
   [[nodiscard]] bool has_values(CellSpace space) const;
   // Call before a key is overwritten or deleted. False if it certainly has no large value.
@@ -87,6 +92,8 @@ class ValueCatalog {
   // Forgets `space` if it has no file. It can then inherit values again, so delete the file's link first.
   void remove_empty_space(CellSpace space);
 
+  // Those that may have large values.
+  [[nodiscard]] std::vector<CellSpace> list_spaces() const;
   [[nodiscard]] std::map<CellSpace, ValueFileSizes> list_files() const;
   // The approximate size of the live large values of `space` from `start_key` on.
   [[nodiscard]] uint64_t estimate_bytes(CellSpace space, std::string_view start_key) const;
@@ -116,7 +123,12 @@ class ValueCatalog {
   // file of that number.
   Result<bool> try_link_file(CellSpace space, ValueFileNumber number);
 
+  // Makes the name in `target` a link to the file of `source`, whatever it was before. Does nothing if that
+  // file is missing, which damages only its values.
+  Result<> link_file(CellSpace source, CellSpace target, ValueFileNumber number) const;
+
   const ValueDirectory directory_;
+  DamagedValueSet damage_;
   ValueLogIndex log_index_;
   mutable std::mutex mutex_;
   std::map<CellSpace, Space> spaces_;

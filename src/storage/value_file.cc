@@ -107,13 +107,10 @@ Result<std::string_view> ValueReader::finish_value(const ValueExtent& extent, st
                     extent.size, extent.offset, directory_.get_file_path(space_, extent.file));
 }
 
-Result<> ValueReader::resolve_reference(std::string_view key, std::string& stored) {
-  const std::optional<ValueReference> reference = find_reference(key, stored);
-  if (!reference) return {};
-  const ValueExtent& extent = reference->extent;
-  stored.resize(extent.size);
-  return read_range(extent.file, FileAccess::kRead, extent.offset, stored).and_then([&](size_t size) {
-    return finish_value(extent, {stored.data(), size}).map([](std::string_view) {});
+Result<> ValueReader::read_cached(const ValueExtent& extent, std::string& value) {
+  value.resize(extent.size);
+  return read_range(extent.file, FileAccess::kRead, extent.offset, value).and_then([&](size_t size) {
+    return finish_value(extent, {value.data(), size}).map([](std::string_view) {});
   });
 }
 

@@ -56,10 +56,10 @@ class ValueReader {
  public:
   ValueReader(const ValueDirectory& directory, CellSpace space) : directory_(directory), space_(space) {}
 
-  // Replaces `stored`, which a table holds for the cell `key`, by the cell's value.
-  Result<> resolve_reference(std::string_view key, std::string& stored);
+  [[nodiscard]] CellSpace get_space() const { return space_; }
+  Result<> read_cached(const ValueExtent& extent, std::string& value);
   // Reads the value from the device, bypassing all caches, and reads ahead if it follows the previous one.
-  // The result is valid until the next call. Do not mix it with resolve_reference().
+  // The result is valid until the next call. Do not mix it with read_cached().
   Result<std::string_view> read_uncached(const ValueExtent& extent);
   // Frees the descriptor. The last result stays valid.
   void close_file() { file_.reset(); }

@@ -1,5 +1,7 @@
 #include "storage/value_log.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "storage/disk_layout.h"
@@ -15,6 +17,13 @@ constexpr uint64_t kMinRoundBytes = uint64_t{256} << 10;
 // A commit that follows its staging later than this after the file's end writes the value again.
 constexpr Duration kCloseDelay = 10s;
 constexpr size_t kMinReadEntryCount = 16;
+
+struct LoadedEntries {
+  // Empty with `damage`, which the entry at `damaged_index` has.
+  std::vector<LogEntry> entries;
+  LogIndex damaged_index = 0;
+  std::optional<Error> damage;
+};
 
 }  // namespace
 
@@ -195,19 +204,38 @@ void ValueLog::load_values(VolumeId volume, std::vector<LogEntry> entries, size_
       read_queue_, work_class,
       // Only complete entries are applied.
       [&disk = disk_, database = database_, volume, is_applied = !is_needed, entries = std::move(entries),
-       spanned_entries = std::move(spanned_entries)]() mutable -> Result<std::vector<LogEntry>> {
+       spanned_entries = std::move(spanned_entries)]() mutable -> Result<LoadedEntries> {
         for (const auto& [index, spanned] : spanned_entries) {
           Result<std::string> payload = read_logged_values(
               disk, volume, spanned, is_applied ? &database->get_values().get_log_index() : nullptr);
-          // The cells may share the file, and the next open then verifies both.
-          TWINSTORE_TRY_IO(database->check_result(payload));
+          if (!payload && payload.error().code == ErrorCode::kDataLoss)
+            return LoadedEntries{.damaged_index = entries[index].index, .damage = payload.error()};
+          TWINSTORE_TRY_IO(payload);
           entries[index].payload = std::make_shared<const std::string>(std::move(*payload));
         }
-        return std::move(entries);
+        return LoadedEntries{.entries = std::move(entries)};
       },
-      [pins = std::move(pins), done = std::move(done)](std::vector<LogEntry> loaded) {
-        done(std::move(loaded));
+      [this, volume, pins = std::move(pins), done = std::move(done)](LoadedEntries loaded) {
+        if (!loaded.damage) return done(std::move(loaded.entries));
+        drop_damaged_entry(volume, loaded.damaged_index, *loaded.damage, [done] { done({}); });
       });
+}
+
+void ValueLog::drop_damaged_entry(VolumeId volume, LogIndex index, const Error& error, Task done) {
+  cells_.flush({volume}, [=, this, done = std::move(done)] {
+    if (!has_entries(volume, {kAnyEpoch, index, index})) return done();
+    if (index <= cells_.get_applied_indexes(volume).durable) {
+      spdlog::error("trimming the log of volume {} through entry {}: {}", volume, index, error.message);
+      // The cells may share the file.
+      database_->get_values().get_damage().request_audit();
+      return log_.trim_volumes({{volume, index}}, done);
+    }
+    // The next open verifies all values, and drops the entry as damage.
+    executor_.execute(
+        maintenance_queue_, WorkClass::kCounter,
+        [database = database_, error] { return database->check_result(Result<>(tl::unexpected(error))); },
+        [] {});
+  });
 }
 
 bool ValueLog::has_entries(VolumeId volume, LogRun range) const {
@@ -301,6 +329,17 @@ std::vector<LoggedValueFile> ValueLog::list_files() const {
   files.reserve(files_.size());
   for (const auto& [number, file] : files_) files.push_back(*file);
   return files;
+}
+
+void ValueLog::check_files(const FileReferences& references) {
+  for (const auto& [id, entry] : references) {
+    const auto& [volume, number] = id;
+    const auto file = files_.find(number);
+    // The read handles the damage, and finds none if the entry was trimmed with its file.
+    if (file == files_.end() || file->second->volume != volume)
+      read_log(
+          volume, entry, 1, WorkClass::kScrub, [](const ValueSpan&) { return true; }, [](const auto&) {});
+  }
 }
 
 Duration ValueLog::get_queue_delay() const {

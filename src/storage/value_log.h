@@ -5,6 +5,9 @@
 
 namespace twinstore {
 
+// For each value file of each volume, an entry that refers to it.
+using FileReferences = std::map<std::pair<VolumeId, ValueFileNumber>, LogRun>;
+
 // Stands before a DiskLog, and keeps the staged values of its entries in value files. Each value is written
 // once, however many entries repeat it, and the cells adopt that copy. No other volume's entry waits for it.
 // The methods that DiskStore also has follow its contract. Call from the event loop.
@@ -23,6 +26,8 @@ class ValueLog {
   // Call periodically. Trims the applied entries whose values are older than the last `retention_bytes`.
   void run_maintenance(uint64_t retention_bytes);
   [[nodiscard]] std::vector<LoggedValueFile> list_files() const;
+  // Finds the files that were lost before the disk was opened, which list_files() lacks.
+  void check_files(const FileReferences& references);
   // How long the oldest value has waited for its write to start.
   [[nodiscard]] Duration get_queue_delay() const;
   // Returns a blocking task that waits for running work. Close the session first.
@@ -83,6 +88,9 @@ class ValueLog {
   void finish_batch(VolumeId id, const std::shared_ptr<Batch>& batch);
   void load_values(VolumeId volume, std::vector<LogEntry> entries, size_t max_bytes, WorkClass work_class,
                    const ValueFilter& is_needed, std::function<void(std::vector<LogEntry>)> done);
+  // Trims the volume's entries through `index`, which has a damaged value. If the cells do not reflect it,
+  // the disk has lost an acknowledged entry, and fails with `error`.
+  void drop_damaged_entry(VolumeId volume, LogIndex index, const Error& error, Task done);
   [[nodiscard]] bool has_entries(VolumeId volume, LogRun range) const;
   void seal_file(File& file);
   // Whether the commit of one of its values may follow soon.

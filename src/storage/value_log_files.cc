@@ -46,14 +46,10 @@ Result<> write_file(const ValueDirectory& directory, VolumeId volume, std::span<
   return writer->sync();
 }
 
-// A transient read error is not taken for damage.
 Result<bool> has_readable_values(Disk& disk, VolumeId volume, const SpannedEntry& entry) {
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    const Result<std::string> payload = read_logged_values(disk, volume, entry, nullptr);
-    if (payload || payload.error().code != ErrorCode::kDataLoss)
-      return payload.map([](const std::string&) { return true; });
-  }
-  return false;
+  const Result<std::string> payload = read_logged_values(disk, volume, entry, nullptr);
+  if (!payload && payload.error().code == ErrorCode::kDataLoss) return false;
+  return payload.map([](const std::string&) { return true; });
 }
 
 }  // namespace
@@ -113,9 +109,13 @@ Result<std::string> read_logged_values(Disk& disk, VolumeId volume, SpannedEntry
   std::deque<ValueReader> readers;
   for (ValueSpan& span : entry.spans) {
     if (span.file != 0) {
-      const Result<std::string_view> bytes =
-          readers.emplace_back(directory, CellSpace{volume})
-              .read_uncached({span.file, span.file_offset, span.id.size, span.id.checksum});
+      const auto read_value = [&] {
+        return readers.emplace_back(directory, CellSpace{volume})
+            .read_uncached({span.file, span.file_offset, span.id.size, span.id.checksum});
+      };
+      Result<std::string_view> bytes = read_value();
+      // A transient read error is not taken for damage.
+      if (!bytes && bytes.error().code == ErrorCode::kDataLoss) bytes = read_value();
       TWINSTORE_TRY_IO(bytes);
       readers.back().close_file();
       span.bytes = *bytes;

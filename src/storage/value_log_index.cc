@@ -69,4 +69,12 @@ std::optional<ValueExtent> ValueLogIndex::find_cell(VolumeId volume, std::string
   return found->second;
 }
 
+void ValueLogIndex::remove_cell(VolumeId volume, std::string_view cell) {
+  ByteReader reader(cell);
+  const auto version = reader.read_integer<Timestamp>();
+  const Key key = make_key(volume, version, reader.get_remainder());
+  const std::lock_guard lock(mutex_);
+  extents_.erase(key);
+}
+
 }  // namespace twinstore

@@ -23,6 +23,8 @@ class ValueLogIndex {
   void add_value(VolumeId volume, const ValueSpan& span);
   // The extent lacks its checksum. Empty if the cell's value is not known to be in one of the files.
   [[nodiscard]] std::optional<ValueExtent> find_cell(VolumeId volume, std::string_view cell) const;
+  // Makes find_cell() miss `cell`.
+  void remove_cell(VolumeId volume, std::string_view cell);
 
  private:
   // The volume, the cell's version, the value's size and a hash of the value.

@@ -5,7 +5,7 @@
 namespace twinstore {
 
 // Reads the log's staged values in the background. The cells' verification misses those that are overwritten,
-// or not applied yet. A damaged one fails the disk. Call from the event loop.
+// or not applied yet. ValueLog handles a damaged one. Call from the event loop.
 class ValueLogVerifier {
  public:
   ValueLogVerifier(Runtime& runtime, const DiskLog& log, ValueLog& values)

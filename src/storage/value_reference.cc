@@ -61,6 +61,16 @@ std::optional<ValueReference> find_reference(std::string_view key, std::string_v
   return reference;
 }
 
+std::string make_placeholder(const ValueReference& reference) {
+  return encode_reference({.size = reference.extent.size, .checksum = reference.extent.checksum},
+                          reference.head.get_bytes());
+}
+
+std::optional<ValueReference> find_placeholder(std::string_view cell) {
+  const std::optional<ValueReference> reference = find_reference({}, cell);
+  return reference && cell == make_placeholder(*reference) ? reference : std::nullopt;
+}
+
 uint64_t compute_cell_checksum(std::string_view key, std::string_view stored) {
   const std::optional<ValueReference> reference = find_reference(key, stored);
   return reference ? reference->extent.checksum : compute_checksum(stored);

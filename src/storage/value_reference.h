@@ -46,6 +46,12 @@ std::string encode_reference(const ValueExtent& extent, std::string_view value);
 // `stored` is what a table holds for the cell `key`. Empty if that is the value itself.
 std::optional<ValueReference> find_reference(std::string_view key, std::string_view stored);
 
+// A placeholder stands for a cell whose value is damaged. It is a reference to no file, so it has the cell's
+// head, size and checksum. No record's cell has that form.
+std::string make_placeholder(const ValueReference& reference);
+// Empty unless `cell` is a placeholder.
+std::optional<ValueReference> find_placeholder(std::string_view cell);
+
 // That of the cell's value, for which `stored` may be a reference.
 uint64_t compute_cell_checksum(std::string_view key, std::string_view stored);
 

@@ -143,6 +143,7 @@ void AttemptRecords::load_conflicts() {
     view_.read(conflict.key(), WorkClass::kCounter,
                lifetime_.bind([this, &conflict](const v1::Record& record) {
                  conflict.MergeFrom(record);
+                 if (is_value_damaged(record)) refusal_->set_omits_conflict_values(true);
                  finish_load();
                }),
                lifetime_.make_token());

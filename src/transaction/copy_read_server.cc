@@ -113,7 +113,7 @@ class CopyReadCall : public std::enable_shared_from_this<CopyReadCall> {
         record.key(), get_priority(),
         [self = shared_from_this(), &record, version = head.version](CellValue cell) {
           record.MergeFrom(decode_record(std::move(cell)));
-          record.version() == version ? self->finish_record() : self->refuse();
+          record.version() == version && !is_value_damaged(record) ? self->finish_record() : self->refuse();
         },
         cancellation_);
   }

@@ -200,6 +200,8 @@ void ReadCoordinator::handle_reply(wire::ReadReply& reply) {
     reads_.extract(entry).mapped().done(make_error(
         ErrorCode::kInvalidArgument,
         "keys: the records exceed the limit of {} bytes per reply; read fewer keys", kMaxRequestBytes));
+  } else if (!reply.damaged_key().empty()) {
+    reads_.extract(entry).mapped().done(make_damaged_value_error(reply.damaged_key()));
   } else if (reply.is_disk_busy()) {
     reads_.extract(entry).mapped().done(tl::unexpected(ReadBacklog::make_refusal(reply.volume())));
   } else if (reply.is_busy() || !read.memory.try_resize(read.bytes)) {

@@ -145,6 +145,10 @@ void ReadServer::read_record(KeyRead& key, WorkClass work_class) {
       key.is_reread = true;
       return lock_key(key);
     }
+    if (is_value_damaged(record)) {
+      read.message.mutable_read_reply()->set_damaged_key(read.request.keys(key.index));
+      read.is_refused = true;
+    }
     read.bytes += record.value().text().size() + record.value().data().size();
     read.is_refused = read.is_refused || !read.memory.try_resize(read.bytes);
     if (!read.is_refused) *read.message.mutable_read_reply()->mutable_records(key.index) = std::move(record);

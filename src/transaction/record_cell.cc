@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "storage/encoding.h"
+#include "storage/value_reference.h"
 
 namespace twinstore {
 namespace {
@@ -85,6 +86,10 @@ std::string encode_record(Timestamp version, const v1::Value& value) {
 v1::Record decode_record(CellValue cell) {
   v1::Record record;
   if (!cell) return record;
+  if (const std::optional<ValueReference> placeholder = find_placeholder(*cell)) {
+    record.set_version(decode_record_head(placeholder->head).version);
+    return record;
+  }
   record.set_version(load_integer(*cell, 0));
   const char kind = cell->at(kIntegerBytes);
   if (kind == kIntegerKind) {
@@ -96,6 +101,12 @@ v1::Record decode_record(CellValue cell) {
   *(kind == kTextKind ? record.mutable_value()->mutable_text() : record.mutable_value()->mutable_data()) =
       std::move(*cell);
   return record;
+}
+
+tl::unexpected<Error> make_damaged_value_error(std::string_view key) {
+  return make_error(ErrorCode::kDataLoss,
+                    "the value of key {:?} is damaged, and no reachable copy has supplied an intact one",
+                    key);
 }
 
 std::string make_outcome_key(std::string_view cell_id) {

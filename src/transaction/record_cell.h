@@ -32,8 +32,14 @@ RecordHead make_record_head(Timestamp version, std::string_view encoded_value);
 RecordHead decode_record_head(const std::optional<CellHead>& head);
 
 std::string encode_record(Timestamp version, const v1::Value& value);
-// The record has no key.
+// The record has no key. That of a placeholder (value_reference.h) has only its version.
 v1::Record decode_record(CellValue cell);
+// Whether decode_record() has returned `record` for a placeholder.
+inline bool is_value_damaged(const v1::Record& record) {
+  return record.version() != 0 && !record.has_value();
+}
+// The error of a request that needs such a value.
+tl::unexpected<Error> make_damaged_value_error(std::string_view key);
 
 std::string make_outcome_key(std::string_view cell_id);
 // Empty if `record`, read under an outcome key, is absent.

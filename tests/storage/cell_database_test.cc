@@ -9,6 +9,7 @@
 #include "storage/cell_ingester.h"
 #include "storage/cell_verification.h"
 #include "storage/space_reclaimer.h"
+#include "storage/log_format.h"
 #include "tests/storage/database_fixture.h"
 
 namespace twinstore {
@@ -213,6 +214,9 @@ TEST_F(CellDatabaseTest, DamageAnywhereIsAnErrorOrHarmless) {
   const std::string outcome_key = kExpiringKeyPrefix + make_key(0);
   write_cells(kSpace, {{outcome_key, expected_[outcome_key] = "outcome"}});
   flush_cells();
+  const std::string& large = expected_.at(make_key(50));
+  const std::string placeholder =
+      make_placeholder({{.size = 8192, .checksum = compute_checksum(large)}, make_cell_head(large)});
   int failed_scan_count = 0;
   const GenerationId id = database_.get_generations().find_generation(kSpace)->get_id();
   for (const CellFile& file : list_cell_files(database_)) {
@@ -226,10 +230,12 @@ TEST_F(CellDatabaseTest, DamageAnywhereIsAnErrorOrHarmless) {
         ASSERT_TRUE(database_.open({}, {generation}, nullptr));
         const Result<OrderedCells> page = scan_cells();
         failed_scan_count += page ? 0 : 1;
-        EXPECT_TRUE(!page || *page == expected_);
+        OrderedCells cells = expected_;
+        if (file.path.ends_with(".values")) cells[make_key(50)] = placeholder;
+        EXPECT_TRUE(!page || *page == cells);
         for (const std::string& key :
              {make_key(0), make_key(20), make_key(35), make_key(50), make_key(79), outcome_key}) {
-          const CellValue expected = expected_.contains(key) ? CellValue(expected_[key]) : std::nullopt;
+          const CellValue expected = cells.contains(key) ? CellValue(cells[key]) : std::nullopt;
           EXPECT_TRUE(database_.read(kSpace, key).value_or(expected) == expected) << key;
         }
       }

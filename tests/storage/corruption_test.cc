@@ -83,11 +83,9 @@ class CorruptionTest : public StoreFixture {
   std::string uuid_;
 };
 
-class CellFileCorruptionTest : public CorruptionTest, public testing::WithParamInterface<const char*> {};
-
-TEST_P(CellFileCorruptionTest, VerifierFindsDamageBehindCachesAndOnlyItsVolumeIsLost) {
+TEST_F(CorruptionTest, VerifierFindsDamageBehindCachesAndOnlyItsVolumeIsLost) {
   ASSERT_TRUE(scan_cells({.space = {2, 0}}) == create_cells(2));
-  const fs::path path = get_cell_file(2, GetParam());
+  const fs::path path = get_cell_file(2, ".sst");
   flip_bit(path, 25000);
   const std::string damaged_contents = read_file(path).value();
   EXPECT_THAT(wait_for_failure(), HasSubstr(path.string()));
@@ -101,19 +99,19 @@ TEST_P(CellFileCorruptionTest, VerifierFindsDamageBehindCachesAndOnlyItsVolumeIs
   wait_for_verification();
 }
 
-TEST_P(CellFileCorruptionTest, ReadFailsDiskInsteadOfReturningDamagedValue) {
+TEST_F(CorruptionTest, ReadFailsDiskInsteadOfReturningDamagedValue) {
   options_.scrub_interval = 24h;
   wait_for_verification();
   restart_process();
-  flip_bit(get_cell_file(2, GetParam()), 25000);
+  flip_bit(get_cell_file(2, ".sst"), 25000);
   get_store().scan({.space = {2, 0}}, WorkClass::kCounter, [](const CellPage&) { ADD_FAILURE(); });
   EXPECT_THAT(wait_for_failure(), HasSubstr("corrupt data"));
   restart_process();
   expect_intact_volumes({1, 3});
 }
 
-TEST_P(CellFileCorruptionTest, MissingFileIsDamage) {
-  fs::remove(get_cell_file(1, GetParam()));
+TEST_F(CorruptionTest, MissingFileIsDamage) {
+  fs::remove(get_cell_file(1, ".sst"));
   EXPECT_THAT(wait_for_failure(), HasSubstr("No such file"));
   restart_process();
   EXPECT_NE(disk_.uuid, uuid_);
@@ -123,8 +121,8 @@ TEST_P(CellFileCorruptionTest, MissingFileIsDamage) {
             1);
 }
 
-TEST_P(CellFileCorruptionTest, UnreadableSectorLosesOnlyItsVolumeAndFailsDiskOnce) {
-  make_sector_unreadable(get_cell_file(2, GetParam()), 25000);
+TEST_F(CorruptionTest, UnreadableSectorLosesOnlyItsVolumeAndFailsDiskOnce) {
+  make_sector_unreadable(get_cell_file(2, ".sst"), 25000);
   EXPECT_THAT(wait_for_failure(), HasSubstr("Input/output error"));
   reopen_disk();
   EXPECT_NE(disk_.uuid, uuid_);
@@ -132,21 +130,8 @@ TEST_P(CellFileCorruptionTest, UnreadableSectorLosesOnlyItsVolumeAndFailsDiskOnc
   wait_for_verification();
 }
 
-INSTANTIATE_TEST_SUITE_P(Extensions, CellFileCorruptionTest, testing::Values(".sst", ".values"));
-
-TEST_F(CorruptionTest, MissingValueFileIsFoundSoonAfterOpening) {
-  options_.scrub_interval = 24h;
-  wait_for_verification();
-  stop_process();
-  fs::remove(get_cell_file(2, ".values"));
-  restart_process();
-  EXPECT_THAT(wait_for_failure(), HasSubstr("No such file"));
-  restart_process();
-  expect_intact_volumes({1, 3});
-}
-
 TEST_F(CorruptionTest, SecondDamageKeepsFirstQuarantine) {
-  flip_bit(get_cell_file(2, ".values"), 25000);
+  flip_bit(get_cell_file(2, ".sst"), 25000);
   wait_for_failure();
   restart_process();
   const fs::path first_quarantine = get_disk_path("quarantine") / disk_.uuid;

@@ -86,15 +86,15 @@ TEST_F(FullDiskTest, CompactionThatDoesNotFitNeitherFailsTheDiskNorStopsWrites) 
 
 class DamagedFullDiskTest : public FullDiskTest, public testing::WithParamInterface<size_t> {
  protected:
-  // Damages volume 4, in a value file or in a table.
+  // Damages a table of volume 4, which has a small value or the head of a large one.
   void SetUp() override {
     FullDiskTest::SetUp();
     ASSERT_NO_FATAL_FAILURE(fill_disk(kCapacityBytes * 65 / 100, GetParam()));
     stop_process();
     // The oldest cell is in the last level.
     const std::string value = generate_bytes(1 + (3 * (50'000 / GetParam())), GetParam());
-    for (const fs::path& path : find_files(get_disk_path("cells"), GetParam() < 8192 ? ".sst" : ".values")) {
-      const size_t offset = read_file(path).value().find(value.substr(100, 100));
+    for (const fs::path& path : find_files(get_disk_path("cells"), ".sst")) {
+      const size_t offset = read_file(path).value().find(value.substr(0, CellHead::kMaxBytes));
       if (offset != std::string::npos) flip_bit(path, offset);
     }
     ASSERT_TRUE(write_file_atomically(get_disk_path("cells.suspect"), ""));

@@ -65,7 +65,7 @@ TEST_F(LargeValueTest, HeadReadsNoValue) {
   options_.scrub_interval = 24h;
   wait_until([this] { return get_store().get_health().last_verification_micros != 0; });
   restart_process();
-  // Any read of the value now fails the disk.
+  // Any read of the value now makes its repair due.
   flip_bit(find_files(get_disk_path("cells"), ".values").at(0), 0);
   EXPECT_EQ(read_head({1, 0}, "large"), make_cell_head(value));
   EXPECT_EQ(read_head({1, 0}, "short")->get_bytes(), "abc");
@@ -75,6 +75,7 @@ TEST_F(LargeValueTest, HeadReadsNoValue) {
   ASSERT_TRUE(get_store().try_read_head({1, 0}, "large", head));
   EXPECT_EQ(head->get_bytes(), value.substr(0, CellHead::kMaxBytes));
   EXPECT_EQ(head->cell_size, value.size());
+  EXPECT_TRUE(get_store().take_due_repairs(1).empty());
   set_faults({});
 }
 

@@ -59,11 +59,16 @@ TEST_F(LinkedValuesTest, VerificationOfOneFileNumberCoversAllItsLinks) {
   write_cells(kChild, {{make_key(1), std::nullopt}});
   const std::vector<CellFile> files = list_cell_files(database_);
   const CellFile& file = *std::ranges::find(files, files.back().number, &CellFile::number);
+  DamagedValueSet& damage = database_.get_values().get_damage();
   // Each of the two values is live in one link only.
   for (const uint64_t offset : {kPhotoBytes / 2, 3 * kPhotoBytes / 2}) {
     ASSERT_TRUE(verify_cell_file(database_, file));
+    ASSERT_TRUE(damage.is_empty());
     flip_bit(file.path, offset);
-    EXPECT_FALSE(verify_cell_file(database_, file)) << "offset " << offset;
+    ASSERT_TRUE(verify_cell_file(database_, file));
+    const std::vector<DamagedValue> damaged = damage.take_due_repairs(2);
+    ASSERT_EQ(damaged.size(), 1) << "offset " << offset;
+    damage.remove_value(damaged.front());
     flip_bit(file.path, offset);
   }
 }

@@ -49,7 +49,7 @@ TEST_F(ReadCancellationTest, QueuedScanOfDestroyedSnapshotReadsNothing) {
   const CellBuffer cells(loop_, get_store(), {1, 0});
   auto snapshot = std::make_unique<RecordSnapshot>(cells, "a", "z");
   write_cells(2, {{"key", generate_bytes(2, 1 << 20)}});
-  // A read of volume 1's value would now fail the disk.
+  // A read of volume 1's value would now make its repair due.
   flip_bit(find_files(get_disk_path("cells"), ".values").at(0), 1 << 19);
   set_faults({.is_hung = true});
   int pending_count = 0;
@@ -70,6 +70,7 @@ TEST_F(ReadCancellationTest, QueuedScanOfDestroyedSnapshotReadsNothing) {
   set_faults({});
   wait_until([&] { return pending_count == 0 || get_store().get_health().error; });
   EXPECT_EQ(get_store().get_health().error, std::nullopt);
+  EXPECT_TRUE(get_store().take_due_repairs(1).empty());
 }
 
 }  // namespace

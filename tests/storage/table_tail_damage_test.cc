@@ -30,7 +30,7 @@ class TableTailDamageTest : public DatabaseFixture, public testing::WithParamInt
     std::ofstream(path_) << damaged;
     const auto generation = std::make_shared<Generation>(database_.get_context(), id_);
     return generation->load(CellOpenMode::kReadOnly, nullptr).and_then([&] {
-      return verify_generation(database_, *generation);
+      return verify_generation(database_, *generation).map([](const auto&) {});
     });
   }
 

@@ -322,7 +322,8 @@ TEST_F(TransferTest, ResumesAfterPowerLossAndReplacesWhatFollows) {
   // These become durable without the caller's knowledge.
   ASSERT_GT(find_durable_key(ingest_chunks(std::span(chunks).subspan(5, 5))), resume_key);
   lose_power();
-  EXPECT_THAT(find_files(get_disk_path("cells"), ".tmp"), testing::IsEmpty());
+  EXPECT_THAT(find_files(get_disk_path("cells"), ".tmp"),
+              testing::Each(get_disk_path("cells/values/verified.tmp")));
   CellMap deletions;
   for (const auto& [key, value] : cells_) {
     if (key >= resume_key && key.back() == '0') deletions[key] = std::nullopt;

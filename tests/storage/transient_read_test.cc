@@ -106,7 +106,7 @@ class TransientReadTest : public DatabaseFixture {
 
 TEST_F(TransientReadTest, BitFlipInAnyOneReadLeavesNoIntactVolumeInTheQuarantine) {
   write_volumes(3);
-  flip_bit(find_files(directory_.get_path(), ".values").at(1), 0);
+  flip_bit(find_files(directory_.get_path(), ".sst").at(1), 0);
   EXPECT_GT(expect_intact_despite_bit_flips({1, 3}, {.verify_checksums = true}), 20);
 }
 

@@ -226,11 +226,43 @@ TEST_F(ValueLogTest, DamagedValueRenewsTheUuidAndLosesOnlyItsEntries) {
   expect_entries(5, 6);
 }
 
+TEST_F(ValueLogTest, DamagedValueOfAnAppliedEntryTrimsTheLogAndIsRepaired) {
+  put_values(1, 3);
+  flip_bit(list_log_files().at(0), kValueBytes * 3 / 2);
+  EXPECT_THAT(read_run(kVolume, {1, 4, 4}), testing::IsEmpty());
+  expect_entries(5, 6);
+  wait_until([&] { return !get_store().take_due_repairs(1).empty(); });
+  get_store().repair_value(kVolume, "2", make_cell(2));
+  expect_cells(1, 3);
+  EXPECT_EQ(get_store().get_health().error, std::nullopt);
+}
+
+// Release 0.3.0 left a cell that refers to the log's file, under a name that another file has.
+TEST_F(ValueLogTest, ValueInAFileWithAReusedNumberIsCopiedFromTheLog) {
+  put_values(1, 1);
+  stop_process();
+  const std::filesystem::path path = find_files(get_disk_path("cells"), ".values").at(0);
+  std::filesystem::remove(path);
+  std::ofstream(path) << make_cell(2);
+  std::filesystem::remove(get_disk_path("cells/values/verified.tmp"));
+  restart_process();
+  expect_cells(1, 1);
+}
+
 TEST_F(ValueLogTest, VerifierFindsADamagedValueThatNoCellHas) {
   append_values(1, 10);
   get_store().set_scrub_interval(1s);
   flip_bit(list_log_files().back(), kValueBytes / 2);
   EXPECT_THAT(wait_for_failure(), testing::HasSubstr("fails its checksum"));
+}
+
+TEST_F(ValueLogTest, VerifierFindsThatAFileWasLostBeforeTheDiskWasOpened) {
+  append_values(1, 1);
+  stop_process();
+  std::filesystem::remove(list_log_files().at(0));
+  options_.scrub_interval = 1s;
+  restart_process();
+  EXPECT_THAT(wait_for_failure(), testing::HasSubstr("No such file"));
 }
 
 TEST_F(ValueLogTest, ValueThatIsStagedAndNeverCommittedIsFreed) {

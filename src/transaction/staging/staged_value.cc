@@ -109,22 +109,29 @@ void StagedValueLoader::add_command(std::string_view message) {
 void StagedValueLoader::load_values(CellBuffer& cells, const std::vector<wire::Commit>& commits, Task done) {
   done_ = std::move(done);
   load_count_ = 1;
-  const auto finish_load = [this] {
-    if (--load_count_ == 0) std::exchange(done_, nullptr)();
-  };
   for (const wire::Commit& commit : commits) {
     for (const ValueId& id : list_value_references(commit.mutations())) {
       if (values_.contains(id)) continue;
       TWINSTORE_PROBE("values.load_staged_value");
       ++load_count_;
-      cells.read(make_staged_key(id), WorkClass::kCounter,
-                 lifetime_.bind([this, id, finish_load](const CellValue& cell) {
-                   if (cell) values_[id] = std::make_shared<const std::string>(*cell, sizeof(Timestamp));
-                   finish_load();
-                 }));
+      load_value(cells, id);
     }
   }
   finish_load();
+}
+
+void StagedValueLoader::load_value(CellBuffer& cells, const ValueId& id) {
+  cells.read(make_staged_key(id), WorkClass::kCounter,
+             lifetime_.bind([this, &cells, id](const CellValue& cell) {
+               // The commit is acknowledged, so it waits for a copy that has the value.
+               if (cell && find_placeholder(*cell)) return load_value(cells, id);
+               if (cell) values_[id] = std::make_shared<const std::string>(*cell, sizeof(Timestamp));
+               finish_load();
+             }));
+}
+
+void StagedValueLoader::finish_load() {
+  if (--load_count_ == 0) std::exchange(done_, nullptr)();
 }
 
 Payload StagedValueLoader::find_value(const ValueId& id) const {

@@ -55,6 +55,9 @@ class StagedValueLoader {
   void resolve_commit(wire::Commit& commit) const;
 
  private:
+  void load_value(CellBuffer& cells, const ValueId& id);
+  void finish_load();
+
   StagedValueMap values_;
   int load_count_ = 0;
   Task done_;

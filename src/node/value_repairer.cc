@@ -1,0 +1,73 @@
+#include "node/value_repairer.h"
+
+namespace twinstore {
+namespace {
+
+// For each disk.
+constexpr size_t kMaxFetchCount = 4;
+// A later reply still repairs the value. Release 0.3.0 sends none.
+constexpr Duration kFetchTimeout = 500ms;
+// A reply that is dropped beyond this is requested again.
+constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
+constexpr WorkClass kWorkClass = WorkClass::kBatch;
+
+}  // namespace
+
+void ValueRepairer::tick() {
+  for (const auto& [id, disk] : disks_) send_requests(id, disk.store);
+}
+
+void ValueRepairer::send_requests(DiskId disk, DiskStore& store) {
+  const Time now = context_.runtime.now();
+  std::map<DamagedValue, Fetch>& fetches = fetches_[disk];
+  std::erase_if(fetches, [&](const auto& entry) { return now >= entry.second.expiry; });
+  for (const DamagedValue& value : store.take_due_repairs(kMaxFetchCount - fetches.size())) {
+    const wire::VolumeInfo* volume = context_.map.find_volume(value.volume);
+    if (volume == nullptr) continue;
+    wire::ValueRepair request;
+    request.set_volume(value.volume);
+    request.set_target_disk(disk);
+    request.set_key(value.key);
+    request.set_checksum(value.checksum);
+    Fetch& fetch = fetches[value] = {.expiry = now + kFetchTimeout};
+    // Its own disk is asked too: two reads may have failed although the device has the value.
+    for (const DiskId source : get_copy_disks(*volume)) {
+      const wire::DiskInfo* row = context_.map.find_disk(source);
+      if (row == nullptr || context_.leases.get_unreachable_duration(row->node()) > 0ns) continue;
+      request.set_source_disk(source);
+      fetch.awaited_disks.insert(source);
+      send_message(row->node(), request);
+    }
+  }
+}
+
+void ValueRepairer::handle_message(NodeId sender, wire::ValueRepair repair) {
+  const auto disk = disks_.find(repair.has_cell() ? repair.target_disk() : repair.source_disk());
+  if (disk == disks_.end()) return;
+  DiskStore& store = disk->second.store;
+  DamagedValue value{repair.volume(), repair.key(), repair.checksum()};
+  if (!repair.has_cell()) {
+    return store.read_intact_value(
+        std::move(value), lifetime_.bind([this, sender, repair = std::move(repair)](CellValue cell) mutable {
+          repair.set_cell(std::move(cell).value_or(""));
+          send_message(sender, std::move(repair));
+        }));
+  }
+  const bool has_value = !repair.cell().empty();
+  if (has_value) store.repair_value(value.volume, value.key, std::move(*repair.mutable_cell()));
+  std::map<DamagedValue, Fetch>& fetches = fetches_[repair.target_disk()];
+  const auto fetch = fetches.find(value);
+  if (fetch == fetches.end()) return;
+  fetch->second.awaited_disks.erase(repair.source_disk());
+  if (has_value || fetch->second.awaited_disks.empty()) fetches.erase(fetch);
+}
+
+void ValueRepairer::send_message(NodeId node, wire::ValueRepair repair) const {
+  const Lane lane = repair.cell().empty() ? Lane::kData : choose_bulk_lane(kWorkClass);
+  if (context_.transport.get_queued_bytes(node, lane) > kMaxQueuedBytes) return;
+  wire::PeerMessage message;
+  *message.mutable_value_repair() = std::move(repair);
+  context_.transport.send(node, lane, message);
+}
+
+}  // namespace twinstore

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "replication/context.h"
+
+namespace twinstore {
+
+// Fetches the damaged values of this node's disks from the other copies of their volumes, and answers the
+// same requests of other nodes. A value's checksum covers its version, so any copy may supply it, even an
+// outdated one.
+class ValueRepairer {
+ public:
+  // `disks` are the attached ones.
+  ValueRepairer(const NodeContext& context, const std::map<DiskId, LocalDisk>& disks)
+      : context_(context), disks_(disks) {}
+
+  void handle_message(NodeId sender, wire::ValueRepair repair);
+  void tick();
+
+ private:
+  struct Fetch {
+    std::set<DiskId> awaited_disks;
+    Time expiry{};
+  };
+
+  void send_requests(DiskId disk, DiskStore& store);
+  void send_message(NodeId node, wire::ValueRepair repair) const;
+
+  const NodeContext& context_;
+  const std::map<DiskId, LocalDisk>& disks_;
+  // By the damaged disk.
+  std::map<DiskId, std::map<DamagedValue, Fetch>> fetches_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,125 @@
+#include "storage/value_damage.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace twinstore {
+namespace {
+
+constexpr size_t kMaxEntryCount = 32768;
+constexpr Duration kMinRetryDelay = 500ms;
+constexpr Duration kMaxRetryDelay = 10s;
+
+}  // namespace
+
+std::string ValueFinding::describe() const {
+  return fmt::format("the value of key {:?} in volume {} is damaged: {}", key, volume, cause);
+}
+
+void DamagedValueSet::add_finding(const ValueFinding& finding, bool is_awaited) {
+  const DamagedValue value = finding.get_value();
+  const auto now = SteadyClock::now();
+  std::unique_lock lock(mutex_);
+  if (entries_.size() >= (is_awaited ? 2 : 1) * kMaxEntryCount && !entries_.contains(value)) {
+    is_audit_requested_ = true;
+    return;
+  }
+  const auto [item, is_new] = entries_.try_emplace(value, Entry{.finding_time = now});
+  Entry& entry = item->second;
+  entry.extent = finding.extent;
+  if (is_new) set_due_time(value, entry, now);
+  if (is_awaited && !entry.first_read_time) {
+    entry.first_read_time = now;
+    entry.retry_delay = {};
+    set_due_time(value, entry, SteadyClock::time_point::min());
+  }
+  lock.unlock();
+  if (is_new) spdlog::error("{}", finding.describe());
+}
+
+void DamagedValueSet::set_due_time(const DamagedValue& value, Entry& entry,
+                                   SteadyClock::time_point due_time) {
+  schedule_.erase({std::exchange(entry.due_time, due_time), value});
+  schedule_.emplace(due_time, value);
+}
+
+void DamagedValueSet::remove_value(const DamagedValue& value) {
+  const std::lock_guard lock(mutex_);
+  if (const auto removed = entries_.extract(value)) schedule_.erase({removed.mapped().due_time, value});
+  unrepaired_values_.erase(value);
+}
+
+void DamagedValueSet::copy_findings(VolumeId source, VolumeId target) {
+  std::vector<ValueFinding> findings;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [value, entry] : entries_) {
+      if (value.volume == source)
+        findings.push_back({target, value.key, entry.extent, "it was before a split"});
+    }
+  }
+  for (const ValueFinding& finding : findings) add_finding(finding);
+}
+
+bool DamagedValueSet::is_empty() const {
+  const std::lock_guard lock(mutex_);
+  return entries_.empty();
+}
+
+bool DamagedValueSet::contains(const DamagedValue& value) const {
+  const std::lock_guard lock(mutex_);
+  return entries_.contains(value);
+}
+
+bool DamagedValueSet::is_repair_awaited(const DamagedValue& value) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = entries_.find(value);
+  if (found == entries_.end()) return false;
+  const auto& read_time = found->second.first_read_time;
+  return read_time && SteadyClock::now() < *read_time + kValueRepairTimeout;
+}
+
+size_t DamagedValueSet::get_unrepaired_count() const {
+  const std::lock_guard lock(mutex_);
+  return unrepaired_values_.size();
+}
+
+std::vector<DamagedValue> DamagedValueSet::take_due_repairs(size_t max_count) {
+  std::vector<DamagedValue> values;
+  const std::lock_guard lock(mutex_);
+  while (values.size() < max_count && !schedule_.empty() && schedule_.begin()->first <= SteadyClock::now()) {
+    const DamagedValue& value = values.emplace_back(schedule_.begin()->second);
+    Entry& entry = entries_.at(value);
+    const auto now = SteadyClock::now();
+    if (entry.retry_delay != 0ns && now >= entry.finding_time + kValueRepairTimeout)
+      unrepaired_values_.insert(value);
+    entry.retry_delay = std::clamp(2 * entry.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+    set_due_time(value, entry, now + entry.retry_delay);
+  }
+  return values;
+}
+
+std::vector<ValueFinding> DamagedValueSet::take_next_findings(size_t max_count) {
+  std::vector<ValueFinding> findings;
+  const std::lock_guard lock(mutex_);
+  auto item = entries_.upper_bound(cycle_position_);
+  for (; findings.size() < std::min(max_count, entries_.size()); ++item) {
+    if (item == entries_.end()) item = entries_.begin();
+    cycle_position_ = item->first;
+    findings.push_back({item->first.volume, item->first.key, item->second.extent, {}});
+  }
+  return findings;
+}
+
+void DamagedValueSet::request_audit() {
+  const std::lock_guard lock(mutex_);
+  is_audit_requested_ = true;
+}
+
+bool DamagedValueSet::take_audit_request() {
+  const std::lock_guard lock(mutex_);
+  return entries_.size() < kMaxEntryCount / 2 && std::exchange(is_audit_requested_, false);
+}
+
+}  // namespace twinstore

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "disk/work_class.h"
+#include "storage/disk_store.h"
+#include "storage/value_reference.h"
+
+namespace twinstore {
+
+// How long reads wait for another copy to supply a damaged value, from the first read of it.
+inline constexpr Duration kValueRepairTimeout = 2s;
+
+struct ValueFinding {
+  [[nodiscard]] DamagedValue get_value() const { return {volume, key, extent.checksum}; }
+  [[nodiscard]] std::string describe() const;
+
+  VolumeId volume = 0;
+  std::string key;
+  ValueExtent extent;
+  std::string cause;
+};
+
+// The damaged values that one disk is known to have. It is kept only in memory. Thread-safe.
+class DamagedValueSet {
+ public:
+  // With `is_awaited`, a read needs the value. Otherwise a full set ignores the finding.
+  void add_finding(const ValueFinding& finding, bool is_awaited = false);
+  void remove_value(const DamagedValue& value);
+  // After a fork, `target` has the damaged values of `source` too.
+  void copy_findings(VolumeId source, VolumeId target);
+
+  [[nodiscard]] bool is_empty() const;
+  [[nodiscard]] bool contains(const DamagedValue& value) const;
+  // Whether a read of the value should still wait for its repair.
+  [[nodiscard]] bool is_repair_awaited(const DamagedValue& value) const;
+  // See DiskHealth.
+  [[nodiscard]] size_t get_unrepaired_count() const;
+  // See DiskStore.
+  std::vector<DamagedValue> take_due_repairs(size_t max_count);
+  // Returns the next `max_count` findings of an endless cycle over all.
+  std::vector<ValueFinding> take_next_findings(size_t max_count);
+  // Call if the disk may have damaged values that the set lacks.
+  void request_audit();
+  // Whether that was so since the last true result, and the set has room for them.
+  bool take_audit_request();
+
+ private:
+  struct Entry {
+    ValueExtent extent;
+    SteadyClock::time_point finding_time{};
+    std::optional<SteadyClock::time_point> first_read_time;
+    // Its key in `schedule_`.
+    SteadyClock::time_point due_time{};
+    Duration retry_delay{};
+  };
+
+  // Requires `mutex_`.
+  void set_due_time(const DamagedValue& value, Entry& entry, SteadyClock::time_point due_time);
+
+  mutable std::mutex mutex_;
+  std::map<DamagedValue, Entry> entries_;
+  std::set<std::pair<SteadyClock::time_point, DamagedValue>> schedule_;
+  // The last one that take_next_findings() has returned.
+  DamagedValue cycle_position_;
+  // The entries that take_due_repairs() has returned again after kValueRepairTimeout.
+  std::set<DamagedValue> unrepaired_values_;
+  bool is_audit_requested_ = false;
+};
+
+}  // namespace twinstore
