@@ -1,6 +1,7 @@
 #include "transaction/copy_read_server.h"
 
 #include "common/check.h"
+#include "transaction/command_codec.h"
 #include "transaction/range_keys.h"
 #include "transaction/record_cell.h"
 
@@ -32,7 +33,7 @@ bool has_all_keys(const ClusterMap& map, const wire::CopyRead& read) {
 }
 
 // The copy of a quiet volume learns only after 0.5 s that its last entry has committed. Commands hold their
-// keys verbatim, and a false match costs only a read from the owner.
+// keys verbatim unless they are compressed, and a false match costs only a read from the owner.
 bool may_have_unapplied_write(const Replica& replica, const wire::CopyRead& read) {
   size_t bytes = 0;
   return std::ranges::any_of(replica.get_unapplied(), [&](const LogEntry& entry) {
@@ -40,7 +41,8 @@ bool may_have_unapplied_write(const Replica& replica, const wire::CopyRead& read
       return memmem(entry.payload->data(), entry.payload->size(), key.data(), key.size()) == nullptr;
     };
     bytes += entry.payload->size();
-    return bytes > kMaxUnappliedBytes || !holds_for_all_keys(read, is_not_in_entry);
+    const bool is_compressed = entry.payload->starts_with(static_cast<char>(CommandKind::kCompressed));
+    return bytes > kMaxUnappliedBytes || is_compressed || !holds_for_all_keys(read, is_not_in_entry);
   });
 }
 
