@@ -221,6 +221,8 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
       return volumes_.handle_message(sender, message);
     case wire::PeerMessage::kCommitResult:
       return commits_.handle_result(*message.mutable_commit_result());
+    case wire::PeerMessage::kValueRepair:
+      return volumes_.get_value_repairer().handle_message(sender, std::move(*message.mutable_value_repair()));
     case wire::PeerMessage::kValueFragment:
     case wire::PeerMessage::kValueAck:
     case wire::PeerMessage::kStageReply:
@@ -279,6 +281,7 @@ void Node::tick() {
   scans_.tick();
   changes_.tick();
   scrubber_.tick();
+  volumes_.get_value_repairer().tick();
   reads_.tick();
   commits_.tick(now);
   stager_.tick();

@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "common/stored_message.h"
 #include "replication/entry_body.h"
+#include "storage/value_reference.h"
 
 namespace twinstore {
 namespace {
@@ -401,8 +402,9 @@ bool Replica::try_fill_gap(const GapEnd& end) {
 }
 
 void Replica::put_salvaged_cell(const wire::Cell& cell) {
-  header_.set_max_salvaged_version(
-      std::max(header_.max_salvaged_version(), ByteReader(cell.value()).read_integer<uint64_t>()));
+  const std::optional<ValueReference> placeholder = find_placeholder(cell.value());
+  ByteReader head(placeholder ? placeholder->head.get_bytes() : cell.value());
+  header_.set_max_salvaged_version(std::max(header_.max_salvaged_version(), head.read_integer<uint64_t>()));
   cells_.get_buffered().add_write(cell.key(), cell.value());
 }
 

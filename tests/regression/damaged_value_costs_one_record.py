@@ -68,9 +68,13 @@ def check() -> bool:
             assert flip_bit(lab, disk, texts[LOST_KEY])
             assert disk == disks[-1] or flip_bit(lab, disk, texts[REPAIRED_KEY])
 
-        reply = lab.send_request(None, "Get", {"keys": [REPAIRED_KEY]}, timeout_ms=10_000)
-        if reply.code != "ok" or lab.find_log_lines("corrupt data"):
-            print(reply, lab.describe_health())
+        def has_read_the_disk() -> bool:
+            """The owner answers from its memory at first."""
+            return lab.send_request(None, "Get", {"keys": [REPAIRED_KEY, LOST_KEY]}, timeout_ms=10_000).code != "ok"
+
+        wait_until(has_read_the_disk, "a read fails")
+        if failures := lab.find_log_lines("corrupt data"):
+            print(*failures, sep="\n")
             return True
         check_requests(lab, texts)
         wait_until(lambda: sorted(list_findings(lab).get("VALUES_DAMAGED", [])) == sorted(disks), "all disks report it")
