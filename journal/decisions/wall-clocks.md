@@ -1,32 +1,44 @@
-# Wall clocks
+# Where the wall clock is used
 
-The audit stepped two wall clocks by 600 s, and `stalenessMs` overstated by as much. We then read every use of wall time.
+Model-written, after [LD1](../bugs/bug-LD1-reused-value-file.md). The rule: no identity or order comes from the wall clock.
+The list is from a search of `src/` for `wall_micros`, `system_clock`, `CLOCK_REALTIME`, `time(` and modification times, and for the stored fields that those feed. The verdicts come from reading, unless they name a test.
 
-## Staleness
+## Fixed
 
-It was the difference between two wall clocks, of the node that opened the snapshot and of the one that served the page.
+| Place in 0.3.0 | Use | Now |
+|---|---|---|
+| `storage/value_log.cc` | A value file's number. A reused one lost values. | Above all stored numbers (`VolumeModelTest`). |
+| `transaction/staging/value_sender.h` | The first transfer id. After a restart, a late acknowledgement could match another transfer, which costs a resend. | From the random process id. It has no test. |
+| `admission/write_turn.h` | The order of claims. A node whose clock was ahead lost every turn. | One above the highest claim seen (`AdmissionTest`). |
+| `controller/etcd/supervisor_recovery.cc` | A recovery's generation | [LD4](../bugs/bug-LD4-concurrent-recoveries-fork-map.md) |
+| `backup/job_undo.cc`, `backup/snapshot_backup.cc`, `cli/backup_commands.cc` | A job's begin version, and a snapshot's version | They no longer read the wall clock. |
 
-- *Let the copies report the pin's age.* A copy that applies the pin late understates it.
-- *Carry the age in the token, and add the pause between pages.* Another node cannot measure that pause.
-- *Chosen: the age at the first reply, on the opener's monotonic clock, repeated by every page.* It bounds what the scan misses at its start, which is what the API defined and all checkers used.
+## Wrong, and open
 
-## Expiry of outcomes
+None of them changes a record. None has a test yet.
 
-Compaction dropped an outcome when the local wall clock passed its commit timestamp plus 24 hours. A clock that jumped forward by a day dropped fresh outcomes, so that a resend would apply twice.
-One that jumped by a year and came back left the hybrid clock ahead, and outcomes then stayed for a year.
+| Place | Effect of a wrong clock | Fix to make |
+|---|---|---|
+| `is_same_scrub`, `is_scrub_ahead` | Two results of one epoch are told apart and ordered by their second. After a step back, a result can pass for the previous one, or a recovery of the controllers can keep the older one, until the next scrub. | A sequence number in `ScrubResult` |
+| `record_progress`, `is_lost_period_ahead` | An open lost period ends at the controller's time. If that is behind, status shows too short a period, and a recovery can keep an earlier one. | End it at the nodes' timestamp. |
+| `controller/salvage_sources.cc` | `accept-loss` bounds a copy's age by `degraded_since_seconds`. If that was ahead, it overstates the copy, and may prefer it as the owner. | Store a timestamp of the nodes. |
+| `node/read_log_search.cc` | It skips a file that was last modified before the searched period, which after a step back may have entries of that period. | Read the times in the file. |
 
-- *Limit the speed of each disk's expiry clock.* It does not help when the commit timestamps are behind.
-- *Log elapsed time in each volume.* Exact, but the compaction filter would need a threshold per volume.
-- *Chosen: hourly samples of the hybrid clock in the cluster map.* The active controller times them on its monotonic clock, and outcomes below the oldest of 27 expire. Nodes keep their timestamps above the
-  latest sample, or a blackout with the clocks set back would start below it. The cost is one map revision an hour, and outcomes that stay for 26 to 27 hours. Without a controller quorum nothing expires.
+## Correct
 
-## Other uses
-
-| Use | Effect of a step |
-|---|---|
-| A volume's degraded time | It entered the figure. A controller now converts the map's wall time when it first sees it; skew between controllers at that moment remains. |
-| Versions and lock order | None: they need only increase. |
-| Scrub and verification schedules | A pass starts early or late. |
-| The common pause of resynchronization senders | Senders with skewed clocks pause apart, which affects only the pacing. |
-| Times of events, scrubs and backups; certificate validity | They are wall times by definition. |
-| The generation of a forced recovery | It always exceeds the known one. The clock only orders it after a recovery that unreachable controllers made. |
+| Place | Use | Why |
+|---|---|---|
+| `transaction/hybrid_clock.cc`, `node/node.cc` | The median clock raises timestamps. | Their order comes from locks and logs (`WallClockTest`). |
+| `controller/controller.cc` | `creation_micros` tells apart two clusters with one id. | A collision needs the same microsecond in a second creation. |
+| `node/request_monitor.cc` | A request's id | It only locates log lines, and is unique within a process. |
+| `storage/disk_verifier.cc`, `scan/replica_scrubber.cc` | When a pass is due | A time in the future starts one. A smaller step delays it by less than two intervals. |
+| `controller/feed_retention.cc`, `degradation_timer.h` | The age of a member, and of a degradation | They only time a move, and bound a time in the future. |
+| `scan/scan_coordinator.cc` | Whether an expired token may restart | The restart verifies the returned records. |
+| `feed/change_position.cc` | Whether an unknown volume may be a recent split | It chooses between two errors. |
+| `backup/backup_restore.cc` | The age of a backup's outcomes | The cluster's clock must agree. |
+| `backup/backup_follower.cc` | When a base is due, and the retention | They are calendar periods, and no identity or order. The effect of a large forward step on retention was not tested. |
+| `node/authenticator.cc`, `cli/maintenance_commands.cc` | A token's expiry | It is a calendar time. |
+| `net/accept_backlog.cc`, `admission/latency_limit.cc` | A phase that nodes share | Skew costs only efficiency. |
+| `net/polled_socket.cc` | A delay against the kernel's receive time | It is a measurement. |
+| `cli/import_export_commands.cc` | Whether a file has changed | It compares for equality, with the inode and the size. |
+| `read_log.cc`, `service_monitor.cc`, `incident_recorder.cc`, `map_writer.cc`, `recovered_map.cc` | Times that are displayed | Events keep the map's order. |

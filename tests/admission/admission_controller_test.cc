@@ -279,6 +279,15 @@ TEST_P(AdmissionTest, CommitToAStalledVolumeKeepsItsTurnWhileTheLinkOrADiskIsBac
   EXPECT_FALSE(second.load.is_turn_claimed());
 }
 
+TEST_P(AdmissionTest, LaterClaimOfTheTurnWaitsWhateverTheWallClocksSay) {
+  wire::Heartbeat heartbeat;
+  heartbeat.mutable_load()->set_turn_claim(runtime.get_wall_micros() + (1h / 1us));
+  second.load.handle_heartbeat(first.id, heartbeat);
+  WriteTurn turn(runtime, second.load);
+  EXPECT_FALSE(turn.try_acquire());
+  EXPECT_FALSE(second.load.has_earliest_claim());
+}
+
 TEST_P(AdmissionTest, LargeCounterRequestsWaitAndSmallOnesDoNot) {
   ClientGroup large{.priority = WorkClass::kCounter, .operation_count = 10000, .service_time = 400ms};
   counters_per_second = 100;

@@ -8,8 +8,8 @@
 
 #include "storage/cell_ingester.h"
 #include "storage/cell_verification.h"
-#include "storage/space_reclaimer.h"
 #include "storage/log_format.h"
+#include "storage/space_reclaimer.h"
 #include "tests/storage/database_fixture.h"
 
 namespace twinstore {

@@ -16,6 +16,7 @@ from lab_fixture import Lab, make_put, run_script, wait_until
 from wall_clock_shim import WallClockShim
 
 OPTIONS = "--nodes-per-site 2 --disk-groups 2 --disks-per-node 1 --volumes 1 --log-retention-mib 8"
+OPTIONS += " --write-buffer-mib 1"
 CURRENT_DIRECTORY = lab_fixture.BINARY_DIRECTORY
 DAMAGED_KEY = "south/photo/2"
 
@@ -61,14 +62,19 @@ def run_scenario(damaged_count: int, is_logged: bool) -> None:
         restart_nodes(lab, lab.nodes[:damaged_count])
         lab.commit_mutations(make_put(DAMAGED_KEY, texts[DAMAGED_KEY]))
         if is_logged:
-            # An entry that is replayed after the upgrade would be applied correctly.
-            for _ in range(8):
-                lab.commit_mutations(*(make_put(f"south/filler/{index}", make_text(4000)) for index in range(50)))
+            # This flushes the cells. An entry that is replayed after the upgrade would be applied correctly.
+            for batch in range(10):
+                lab.commit_mutations(*(make_put(f"south/{batch}/{index}", make_text(4000)) for index in range(50)))
             time.sleep(5)
         else:
             exceed_log_retention(lab)
 
         lab_fixture.BINARY_DIRECTORY = CURRENT_DIRECTORY
+        for controller in lab.get_status()["controllers"]:
+            lab.inject_fault("kill", f"controller:{controller['name']}")
+            lab.inject_fault("start", f"controller:{controller['name']}")
+            wait_until(lambda: lab.get_status()["health"] == "HEALTH_OK", "the controller votes")
+            time.sleep(2)
         restart_nodes(lab, lab.nodes)
         # No request has read the value yet.
         if damaged_count < len(lab.nodes) or is_logged:
