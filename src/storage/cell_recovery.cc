@@ -14,10 +14,9 @@ namespace {
 
 bool is_data_loss(const auto& result) { return !result && result.error().code == ErrorCode::kDataLoss; }
 
-// Omits the checksums in RocksDB's message, which vary if a block returns other wrong bytes in each read,
-// and the MANIFEST, which it names only if the opening of the database met the damage.
+// Omits the checksums in RocksDB's message, which vary if a block returns other wrong bytes in each read.
 std::string identify_damage(const Error& error) {
-  static const std::regex checksum_field("(stored|computed|type) = [0-9]+| in file [^ ]*/MANIFEST-[0-9]+");
+  static const std::regex checksum_field("(stored|computed|type) = [0-9]+");
   return std::regex_replace(error.message, checksum_field, "");
 }
 
