@@ -35,18 +35,22 @@ void evict_cached_pages(Disk& disk, const std::string& directory) {
   }
 }
 
-// Returns kDataLoss only if two calls of `attempt`, which reads in `directory`, find the same damage.
-// Different damage is kUnavailable.
+// Returns kDataLoss only if two consecutive calls of `attempt`, which reads in `directory`, find the same
+// damage. Different damage is kUnavailable. There are three calls, because RocksDB may describe the same damage
+// otherwise in the first.
 template <typename Attempt>
 auto confirm_data_loss(Disk& disk, const std::string& directory, const Attempt& attempt)
     -> decltype(attempt()) {
-  auto first = attempt();
-  if (!is_data_loss(first)) return first;
-  evict_cached_pages(disk, directory);
-  auto second = attempt();
-  if (!is_data_loss(second) || identify_damage(second.error()) == identify_damage(first.error()))
-    return second;
-  return make_error(ErrorCode::kUnavailable, "{}", second.error().message);
+  constexpr int kMaxAttemptCount = 3;
+  std::string previous_damage;
+  for (int count = 1;; ++count) {
+    auto result = attempt();
+    if (!is_data_loss(result)) return result;
+    const std::string damage = identify_damage(result.error());
+    if (std::exchange(previous_damage, damage) == damage) return result;
+    if (count == kMaxAttemptCount) return make_error(ErrorCode::kUnavailable, "{}", result.error().message);
+    evict_cached_pages(disk, directory);
+  }
 }
 
 // `shared` may be null.
