@@ -109,6 +109,7 @@ class Cluster::Host : public DiskOpener, public PeerHandler {
     for (const ControllerSpec& peer : topology.controllers) options.controllers.push_back(peer.id);
     node = std::make_unique<Node>(std::move(options), machine_, transport_,
                                   BulkServices{machine_, transport_}, *this, machine_);
+    node->set_restart_handler([this] { schedule_restart(); });
     cluster_.network_.set_handler(id, this);
     cluster_.http_network_.set_handler(make_origin(spec), machine_, &node->get_http_handler());
   }
@@ -139,6 +140,14 @@ class Cluster::Host : public DiskOpener, public PeerHandler {
   Release release;
 
  private:
+  // The caller still uses the process.
+  void schedule_restart() {
+    cluster_.world_.schedule_on(machine_, 0ns, [this] {
+      cluster_.crash(machine_.get_id());
+      cluster_.start(machine_.get_id());
+    });
+  }
+
   FeatureSupport make_feature_support() {
     release.running_level = release.installed_level;
     release.exit_reason.clear();

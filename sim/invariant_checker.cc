@@ -128,7 +128,9 @@ void InvariantChecker::index_direct_commit(VolumeId volume, LogPosition position
 
 void InvariantChecker::check_mutation_count(VolumeId volume, const wire::Commit& commit) {
   const auto logged = records_.find({commit.log(), commit.timestamp()});
-  if (logged == records_.end() || map_.get_volume(volume).salvage_epoch() != 0) return;
+  // A forced recovery may have dropped the volume.
+  const wire::VolumeInfo* row = map_.find_volume(volume);
+  if (logged == records_.end() || row == nullptr || row->salvage_epoch() != 0) return;
   for (const auto& [part_volume, part] : list_volume_parts(map_, logged->second.record)) {
     if (part_volume == volume &&
         decode_operations(part.mutations()).size() != decode_operations(commit.mutations()).size()) {

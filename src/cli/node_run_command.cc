@@ -10,6 +10,7 @@
 #include "common/files.h"
 #include "common/machine_names.h"
 #include "common/memory_limit.h"
+#include "common/process_restart.h"
 #include "net/http_server.h"
 #include "net/node_fault_injector.h"
 #include "net/process_host.h"
@@ -144,6 +145,7 @@ Result<int> run_node(const NodeArguments& arguments) {
   }
   Node node(std::move(node_options), loop, (*host)->get_transport(),
             (*host)->get_bulk_thread().get_services(), *opener, (*host)->get_state_file());
+  node.set_restart_handler(create_process_restarter());
   NodeFaultInjector injector(loop, node);
   if (arguments.enable_fault_injection) {
     if (const Result<> result = start_fault_injection(loop, *opener, injector, *config); !result) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 #include <sstream>
 #include <utility>
 
@@ -21,6 +22,17 @@ constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
 constexpr Duration kRequestDelay = 15ms;
 constexpr Duration kRequestInterval = 100ms;
 constexpr Duration kConflictPeriod = 5s;
+
+// Whether the complete `update` has no row, not even a tombstone, for something in `map`.
+bool lacks_any_row(const wire::MapUpdate& update, const ClusterMap& map) {
+  const auto lacks_any = [](const auto& new_rows, const auto& rows) {
+    std::set<uint32_t> ids;
+    for (const auto& row : new_rows) ids.insert(row.id());
+    return std::ranges::any_of(rows, [&](const auto& entry) { return !ids.contains(entry.first); });
+  };
+  return lacks_any(update.nodes(), map.get_nodes()) || lacks_any(update.disks(), map.get_disks()) ||
+         lacks_any(update.volumes(), map.get_all_volumes());
+}
 
 std::set<std::string_view> list_fenced_uuids(const wire::MapUpdate& map) {
   std::set<std::string_view> uuids;
@@ -159,6 +171,12 @@ void MapFollower::apply_update(PeerId sender, const wire::MapUpdate& update, con
     return;
   }
   if (!features_.require_support(update.settings(), "the cluster map")) return;
+  if (restart_process_ && update.is_complete() && lacks_any_row(update, map_)) {
+    TWINSTORE_PROBE("map.restart_for_lost_rows");
+    spdlog::warn("restarting, because the recovered map revision {} lacks rows of the applied revision {}",
+                 update.revision(), map_.get_revision());
+    return restart_process_();
+  }
   if (const auto applied = map_.apply(update); !applied) {
     spdlog::error("refused an update from peer {}: {}", sender, applied.error().message);
     return;

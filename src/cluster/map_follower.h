@@ -25,6 +25,10 @@ class MapFollower {
   MapFollower(Runtime& runtime, Transport& transport, StateFile& state_file, Listener listener,
               FeatureSupport features = {});
 
+  // For a process whose work in progress names rows of the map. `restart_process` runs instead of an update
+  // that lacks one of the current nodes, disks or volumes, as after a forced recovery.
+  void set_restart_handler(Task restart_process) { restart_process_ = std::move(restart_process); }
+
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   // The highest revision that this process has applied, in this run or an earlier one.
   [[nodiscard]] Revision get_persisted_revision() const { return persisted_revision_; }
@@ -72,6 +76,7 @@ class MapFollower {
   StateFile& state_file_;
   Listener listener_;
   const FeatureSupport features_;
+  Task restart_process_;
   ClusterMap map_;
 
   Revision persisted_revision_ = 0;

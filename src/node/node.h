@@ -62,6 +62,10 @@ class Node final : public PeerHandler, private RecordBackend {
   HybridClock& get_clock() { return clock_; }
 
   [[nodiscard]] const ClusterMap& get_map() const override { return map_follower_.get_map(); }
+  // See MapFollower::set_restart_handler().
+  void set_restart_handler(Task restart_process) {
+    map_follower_.set_restart_handler(std::move(restart_process));
+  }
 
  private:
   [[nodiscard]] bool is_suspended() const override;

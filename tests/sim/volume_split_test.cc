@@ -691,6 +691,27 @@ TEST_P(InterruptedSplitTest, S2_LossOfTheOwnersSiteLosesNothing) {
   EXPECT_EQ(scan_records(make_scan()).value(), records_);
 }
 
+TEST_P(InterruptedSplitTest, RunningNodeSurvivesARecoveredMapWithoutTheSplit) {
+  const NodeId survivor = get_owner(kChild);
+  std::vector<PeerId> others = get_cluster().list_peers();
+  std::erase(others, survivor);
+  const FaultId isolation = isolate(survivor);
+  cut_power(others);
+  ClusterMap map;
+  ASSERT_TRUE(map.apply(base_map_));
+  get_cluster().get_metadata().replace_map(make_recovered_map(map, {}, 3, 0));
+  // The other nodes start later, because the map would first regain the split from their outlines.
+  for (const PeerId peer : others) {
+    if (peer >= kFirstControllerId) get_cluster().start(peer);
+  }
+  run_for(2s);
+  start_commit(make_put("pending", find_key("north/pending{}", 1), "pending"), survivor);
+  get_network().remove_fault(isolation);
+  run_for(2s);
+  restart(others);
+  expect_records();
+}
+
 TEST_P(InterruptedSplitTest, ForcedRecoveryOfAnEarlierMapRegainsTheSplit) {
   cut_power(get_cluster().list_peers());
   ClusterMap map;
