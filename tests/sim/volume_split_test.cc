@@ -574,12 +574,14 @@ TEST_F(SplitAfterScrubTest, CutOffMemberStopsAnsweringTheChildsScans) {
   ASSERT_TRUE(start_split());
   Client& client = get_cluster().add_client(kSouth, {member});
   v1::ScanRequest request;
+  // The second of two partitions is the child.
   request.set_prefix(child_key_);
-  request.set_partition_count(1);
-  request.set_page_token(read_page(request, &client).value().partition_tokens(0));
+  request.set_partition_count(2);
+  request.set_page_token(read_page(request, &client).value().partition_tokens(1));
   request.clear_partition_count();
   run_for(100ms);
   isolate(member);
+  ASSERT_EQ(read_page(request, &client).value().records_size(), 1);
   // Each request renews the snapshot's lease.
   const Time end_time = get_scenario().get_world().now() + kComparedCopyLease;
   for (; get_scenario().get_world().now() < end_time; run_for(1s)) std::ignore = read_page(request, &client);
