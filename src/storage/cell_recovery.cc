@@ -36,8 +36,8 @@ void evict_cached_pages(Disk& disk, const std::string& directory) {
 }
 
 // Returns kDataLoss only if two consecutive calls of `attempt`, which reads in `directory`, find the same
-// damage. Different damage is kUnavailable. There are three calls, because RocksDB may describe the same damage
-// otherwise in the first.
+// damage. Different damage is kUnavailable. There are three calls, because RocksDB may describe the same
+// damage otherwise in the first.
 template <typename Attempt>
 auto confirm_data_loss(Disk& disk, const std::string& directory, const Attempt& attempt)
     -> decltype(attempt()) {
