@@ -18,6 +18,8 @@ namespace {
 constexpr Duration kResendPeriod = 24h;
 constexpr Duration kKeyspacePollInterval = 50ms;
 constexpr Duration kFreeSpacePollInterval = 2s;
+// The cluster keeps a snapshot this long after its latest page.
+constexpr Duration kSnapshotLifetime = 60s;
 
 // Calls `visit` with each keyspace of the cluster in `range`, until it fails.
 Result<> visit_keyspaces(BlockingClient& client, CallOptions options, const KeyRange& range,
@@ -202,8 +204,8 @@ Result<RestoreCounts> write_records(RangeMerger& merger, std::span<const Restore
     deleted->clear_different_count();
     add_restore_counts(deletions[index], *deleted);
   }
-  // The disks free the space in the background, and a merge's own snapshot delays that.
-  for (const auto deadline = std::chrono::steady_clock::now() + options.timeout;
+  // The disks free the space in the background, once every earlier snapshot is released or has expired.
+  for (const auto deadline = std::chrono::steady_clock::now() + kSnapshotLifetime + options.timeout;
        is_disk_full() && std::chrono::steady_clock::now() < deadline;) {
     observer.report_progress("waiting: " + counts.error().message);
     std::this_thread::sleep_for(kFreeSpacePollInterval);
