@@ -503,7 +503,8 @@ void add_backup_findings(const ClusterMap& map, const StatusEvidence& evidence,
     if (now == 0 || evidence.active_controller == 0) continue;
     // While its first base is being copied, it only has to keep up with the changes.
     const Timestamp version = row.restorable_version() != 0 ? row.restorable_version() : row.saved_version();
-    const Duration age = (now - std::min(now, version)) * 1us;
+    const Duration age = std::max<Duration>((now - std::min(now, version)) * 1us,
+                                            evidence.get_min_age ? evidence.get_min_age(version) : 0s);
     if (row.restorable_version() != 0) backup.set_age_seconds(age / 1s);
     if (age > kMaxBackupAge) names.push_back(row.name());
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -42,6 +43,8 @@ struct StatusEvidence {
   bool is_map_unconfirmed = false;
   // How long each volume below its target of copies has been so.
   std::map<VolumeId, Duration> degraded_durations;
+  // If set, returns a lower bound of a timestamp's age that does not depend on wall clocks.
+  std::function<Duration(Timestamp)> get_min_age;
   // The evidence against each site that delays commits and is still mirrored to.
   std::map<SiteId, std::string> slow_sites;
 };

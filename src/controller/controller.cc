@@ -429,17 +429,20 @@ bool Controller::is_map_unconfirmed() const {
 v1::GetStatusResponse Controller::get_status(const v1::GetStatusRequest& request) const {
   const Time now = runtime_.now();
   ControllerStates controllers = get_controller_states(now);
-  StatusEvidence evidence{.live_controllers = peers_.get_versions(now),
-                          .voters = std::move(controllers.voters),
-                          .changing_voter = store_.find_changing_voter(),
-                          .voting_controllers = std::move(controllers.voting),
-                          .heard_controllers = peers_.get_heard_controllers(now),
-                          .duplicate_peers = transport_.list_duplicate_peers(),
-                          .active_controller = is_active() ? options_.id : peers_.find_active_controller(now),
-                          .has_map_conflict = follower_.has_conflict() || writer_.has_conflict(),
-                          .is_map_unconfirmed = is_map_unconfirmed(),
-                          .degraded_durations = degradation_.get_durations(),
-                          .slow_sites = detector_.get_site_monitor().describe_slow_sites(now)};
+  StatusEvidence evidence{
+      .live_controllers = peers_.get_versions(now),
+      .voters = std::move(controllers.voters),
+      .changing_voter = store_.find_changing_voter(),
+      .voting_controllers = std::move(controllers.voting),
+      .heard_controllers = peers_.get_heard_controllers(now),
+      .duplicate_peers = transport_.list_duplicate_peers(),
+      .active_controller = is_active() ? options_.id : peers_.find_active_controller(now),
+      .has_map_conflict = follower_.has_conflict() || writer_.has_conflict(),
+      .is_map_unconfirmed = is_map_unconfirmed(),
+      .degraded_durations = degradation_.get_durations(),
+      .get_min_age =
+          [&](Timestamp timestamp) { return reports_.get_timestamp_timer().get_min_age(timestamp, now); },
+      .slow_sites = detector_.get_site_monitor().describe_slow_sites(now)};
   for (const auto& [id, version] : evidence.live_controllers) {
     if (const wire::ControllerReport* report = peers_.find_current_report(id, now))
       evidence.controller_reports[id] = *report;

@@ -14,6 +14,7 @@ constexpr size_t kMaxFormerProcessCount = 8;
 }  // namespace
 
 bool ReportTable::add_report(const wire::NodeReport& report, bool is_direct, Time now) {
+  timestamp_timer_.observe_timestamp(report.timestamp(), now);
   const auto [entry, is_first] = records_.try_emplace(report.node());
   NodeRecord& record = entry->second;
   if (is_direct) record.direct_receive_time = now;

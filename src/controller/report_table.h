@@ -6,6 +6,7 @@
 
 #include "common/ids.h"
 #include "common/timing.h"
+#include "controller/timestamp_timer.h"
 #include "twinstore/wire/cluster.pb.h"
 
 namespace twinstore {
@@ -39,12 +40,15 @@ class ReportTable {
   [[nodiscard]] const std::map<NodeId, NodeRecord>& get_records() const { return records_; }
   // Null unless a report arrived within the suspicion timeout.
   [[nodiscard]] const NodeRecord* find_current_record(NodeId node, Time now) const;
+  // Has observed the timestamps of the reports.
+  [[nodiscard]] const TimestampTimer& get_timestamp_timer() const { return timestamp_timer_; }
   // The evidence for and against `node`, for the log.
   [[nodiscard]] std::string describe_node(NodeId node, Time now) const;
 
  private:
   const Timing& timing_;
   std::map<NodeId, NodeRecord> records_;
+  TimestampTimer timestamp_timer_;
 };
 
 }  // namespace twinstore

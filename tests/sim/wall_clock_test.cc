@@ -217,5 +217,30 @@ TEST_F(OutcomeExpiryTest, OutcomeIsKeptForTheRetentionPeriodAcrossClockStepsAndA
 INSTANTIATE_TEST_SUITE_P(Steps, WallClockTest, testing::Values(600s, -600s),
                          [](const auto& test) { return test.param > 0s ? "Forward" : "Backward"; });
 
+using BackupAgeTest = ScenarioTest;
+
+TEST_F(BackupAgeTest, AgeIsTrueWhileTimestampsAdvanceSlowly) {
+  start_cluster(1);
+  for (const NodeId node : get_cluster().list_nodes()) get_cluster().advance_timestamps(node, 1h);
+  run_for(1s);
+  Client& admin = get_cluster().add_client(kNorth);
+  const auto call_admin = [&](std::string_view method, const google::protobuf::Message& request) {
+    return get_scenario().wait_for_call<v1::ChangeResponse>(
+        [&](auto done) { admin.call_admin<v1::ChangeResponse>(method, request, {}, done); });
+  };
+  v1::ReportBackupRequest report;
+  report.set_name("default");
+  report.set_repository_id("repository");
+  report.set_restorable_version(get_scenario().put(kKey, "text").value().version());
+  ASSERT_TRUE(call_admin("ReportBackup", report));
+  run_for(320s);
+  const v1::GetStatusResponse status = get_scenario().get_status().value();
+  EXPECT_NEAR(status.backups(0).age_seconds(), 315, 6);
+  EXPECT_EQ(std::ranges::count(status.findings(), "BACKUP_BEHIND", &v1::HealthFinding::code), 1);
+  v1::ForgetBackupRequest forget;
+  forget.set_name("default");
+  EXPECT_TRUE(call_admin("ForgetBackup", forget));
+}
+
 }  // namespace
 }  // namespace twinstore::sim
