@@ -17,10 +17,11 @@ All duration constants of the nodes and controllers were listed, and those near 
 | `kConnectGracePeriod`, `kMaxLatePeriod`, `kMaxLinkDelayDuration` | A peer counted as unreachable before its echo was due. |
 | `kMaxConfirmationAge` | An unlisted copy might never be deleted. |
 | `kIsolationTimeout`, `kClockSettlingPeriod`, `kFirstHeartbeatTimeout` | A scan acted before the heartbeats that it waits for. |
-| `kFailoverWait`, `kMaxUnreachableDuration`, `kMapPropagationTimeout` | A request or a health check gave up before the next report. |
-| The period of usage reports and map outlines | It was 20 reports, so up to 67 s. It is now a second. |
+| `kFailoverWait`, `kMaxUnreachableDuration` | A request or a health check gave up before the next report. |
 
 The effects after the first row are from reading. Tests of a slow scan and of a restarted node passed without the change, and were dropped.
+
+**Left.** In `node.cc`, `kMapPropagationTimeout` is still a fixed 2 s, and disk usage and map outlines are sent with every 20th report, so up to 67 s apart. Both are from reading.
 
 **Cost.** A standby controller wakes ten times a second whatever the interval. Status is degraded while a controller's connection is being replaced.
 
