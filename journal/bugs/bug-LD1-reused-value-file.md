@@ -37,5 +37,6 @@ A volume that 0.3.0 has already quarantined is not brought back.
 
 **Wrong guesses.** Reading only the newest value of each file seemed enough for the upgrade, but misses the punched holes above.
 The first version of `VolumeModelTest` passed 27 runs without the fix: the log keeps its newest value file until other entries push it out. With that operation, 10 of 21 runs failed.
+With the fix, it failed 1 of about 70 runs: a disk with a truncated table did not open, because RocksDB words that damage in two ways. The replica's model test found the same, and `confirm_data_loss` now tries three times.
 
 **Tests.** `VolumeModelTest`, `ValueLogTest`, `ValueDamageTest`, and in `tests/regression/` `clock_step_reuses_value_file.py` and `damaged_value_costs_one_record.py`.

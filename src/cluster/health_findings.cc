@@ -420,6 +420,26 @@ void add_shared_machine_finding(const ClusterMap& map, const StatusEvidence& evi
       names);
 }
 
+// They name no key, because tokens that may read none see them.
+void add_value_findings(const ClusterMap& map, const StatusEvidence& evidence,
+                        v1::GetStatusResponse& status) {
+  std::vector<std::string> damaged;
+  std::vector<std::string> unverified;
+  for (const auto& [node, report] : evidence.node_reports) {
+    for (const wire::DiskReport& disk : report->disks()) {
+      const wire::DiskInfo* row = map.find_disk(disk.id());
+      if (row != nullptr && disk.unrepaired_value_count() != 0) damaged.push_back(row->name());
+      if (row != nullptr && disk.has_unverified_values()) unverified.push_back(row->name());
+    }
+  }
+  add_name_finding(
+      status, "VALUES_DAMAGED", v1::HEALTH_CRITICAL,
+      "Disks with damaged values that no reachable copy has supplied",
+      "Bring back missing copies. Otherwise write or delete the records that the nodes' logs name.", damaged);
+  add_name_finding(status, "VALUES_UNVERIFIED", v1::HEALTH_OK, "Disks that are verifying all large values",
+                   "None. Damaged values are repaired from other copies.", unverified);
+}
+
 void add_identity_findings(const ClusterMap& map, const StatusEvidence& evidence,
                            v1::GetStatusResponse& status) {
   std::map<std::string, std::vector<std::string>> disks_by_cause;
@@ -594,6 +614,7 @@ void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
   for (const auto& [site, description] : evidence.slow_sites)
     *status.add_findings() = make_slow_site_finding(get_site_name(map, site), description);
   add_identity_findings(map, evidence, status);
+  add_value_findings(map, evidence, status);
   add_shared_machine_finding(map, evidence, status);
   auto disk = status.mutable_disks()->begin();
   for (const auto& [id, row] : map.get_disks()) {
