@@ -76,7 +76,8 @@ Result<> StoredRecordReader::fetch_page() {
   page_ = std::move(*page);
   index_ = !page_.records().empty() && page_.records(0).key() == last_key_ ? 1 : 0;
   is_last_page_ = page_.next_page_token().empty();
-  request_.set_page_token(page_.next_page_token());
+  // The cluster keeps the snapshot after its last page too, so the destructor needs that page's token.
+  if (!is_last_page_) request_.set_page_token(page_.next_page_token());
   return {};
 }
 
