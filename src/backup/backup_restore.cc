@@ -221,17 +221,20 @@ Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options
   const Result<RestorePlan> plan = plan_restore(client, options, source);
   if (!plan) return tl::unexpected(plan.error());
   bool has_old_outcomes = false;
+  // It is returned last, because a keyspace that has records needs other advice.
+  Result<> names_checked;
   const auto check_outcome = [&](const v1::Record& cell) -> Result<> {
     const std::optional<wire::StoredOutcome> outcome = parse_outcome(cell.value().data());
     if (!outcome)
       return make_error(ErrorCode::kDataLoss, "the backup's cell {} is not a stored outcome",
                         quote_text(cell.key()));
     has_old_outcomes = has_old_outcomes || (is_old_outcome(*outcome) && is_committed(*outcome));
-    if (restore_options.has_no_pending_resends) return {};
-    return check_outcome_keyspaces(
+    if (restore_options.has_no_pending_resends || !names_checked) return {};
+    names_checked = check_outcome_keyspaces(
         *outcome, KeyRange::from_bounds(source.description), [&](const std::string& name) {
           return plan->volume_counts.contains(name) || restore_options.added_keyspaces.contains(name);
         });
+    return {};
   };
   Result<> verified;
   for (const auto& [keyspace, volume_count] : source.volume_counts) {
@@ -250,7 +253,7 @@ Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options
     if (!counts) return counts;
     add_restore_counts(total, *counts);
   }
-  return total;
+  return names_checked.map([&] { return total; });
 }
 
 Result<> check_rerun(BlockingClient& client, CallOptions options, const RestoreSource& source,
