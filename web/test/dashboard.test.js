@@ -255,14 +255,21 @@ test("counters that are far slower than at best need attention", async () => {
 test("slow commits among fast reads need attention", async () => {
   const commit = { transactionId: "slow", mutations: [{ key: "north/slow", put: { text: "" } }], conditions: [{ key: "north/slow", version: "1" }], attempt: 0 };
   const headers = { Authorization: `Bearer ${config.token}` };
-  await runWithRequests("Get", { keys: ["south/a"] }, async () => {
-    runLab("fault", "slow", "link", "--link-rtt-ms", "200");
+  const sendCommits = async () => {
     const finding = page.locator("#findings li", { hasText: /of the counter requests take over/ });
     for (const deadline = Date.now() + TIMEOUT_MS; !(await finding.isVisible()); ++commit.attempt) {
       assert.ok(Date.now() < deadline, "the page does not name the slow commits");
       await page.request.post(`${config.sites.south[0]}/twinstore.v1.RecordService/Commit`, { headers, data: commit });
     }
-  }).finally(() => runLab("fault", "heal", "link"));
+  };
+  runLab("fault", "slow", "link", "--link-rtt-ms", "200");
+  // The real baseline depends on how busy the machine is.
+  await runWithStatistics(
+    ({ nodes, latencyBoundsMs }) => {
+      for (const node of nodes) node.priorities[0].baselineLatencyCounts = [...latencyBoundsMs, Infinity].map((bound) => Number(bound === 8));
+    },
+    () => runWithRequests("Get", { keys: ["south/a"] }, sendCommits),
+  ).finally(() => runLab("fault", "heal", "link"));
   await waitForText("#health", "ok");
 });
 
