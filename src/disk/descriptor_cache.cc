@@ -25,19 +25,19 @@ std::error_code make_system_error(int number = errno) { return {number, std::gen
 class DescriptorCache::File {
  public:
   File(DescriptorCache& parent, std::string file_path, int flags)
-      : cache(parent), path(std::move(file_path)), reopen_flags(flags & ~(O_CREAT | O_TRUNC)) {}
+      : registry(parent.registry_), path(std::move(file_path)), reopen_flags(flags & ~(O_CREAT | O_TRUNC)) {}
   File(const File&) = delete;
   File& operator=(const File&) = delete;
   ~File() {
-    std::unique_lock lock(cache.mutex_);
-    cache.files_.erase(path_position);
+    std::unique_lock lock(registry->mutex);
+    registry->files.erase(path_position);
     if (descriptor < 0) return;
-    cache.open_files_.erase(open_position);
+    registry->open_files.erase(open_position);
     lock.unlock();
     ::close(descriptor);
   }
 
-  DescriptorCache& cache;
+  const std::shared_ptr<Registry> registry;
   const std::string path;
   const int reopen_flags;
   // The device and the inode, once the file has been opened.
@@ -45,8 +45,8 @@ class DescriptorCache::File {
   int descriptor = -1;
   // The descriptor is idle while this is 0.
   size_t use_count = 1;
-  decltype(files_)::iterator path_position;
-  decltype(open_files_)::iterator open_position;
+  decltype(Registry::files)::iterator path_position;
+  decltype(Registry::open_files)::iterator open_position;
 };
 
 tl::expected<std::shared_ptr<DescriptorCache::File>, std::error_code> DescriptorCache::open_file(
@@ -55,8 +55,8 @@ tl::expected<std::shared_ptr<DescriptorCache::File>, std::error_code> Descriptor
   auto file = std::make_shared<File>(*this, path, flags);
   {
     // Before the system call, so that no concurrent change_path() misses the file.
-    const std::lock_guard lock(mutex_);
-    file->path_position = files_.emplace(key, file);
+    const std::lock_guard lock(registry_->mutex);
+    file->path_position = registry_->files.emplace(key, file);
     file->use_count += std::ranges::count_if(
         changing_paths_, [&](const std::string& prefix) { return key.starts_with(prefix); });
   }
@@ -67,11 +67,11 @@ tl::expected<std::shared_ptr<DescriptorCache::File>, std::error_code> Descriptor
 
 tl::expected<DescriptorCache::Lease, std::error_code> DescriptorCache::acquire_descriptor(
     const std::shared_ptr<File>& file) {
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock(registry_->mutex);
   ++file->use_count;
   const bool is_open = file->descriptor >= 0;
   lock.unlock();
-  Lease lease(&file->descriptor, [this, file](const int*) { release_descriptor(*file); });
+  Lease lease(&file->descriptor, [file](const int*) { release_descriptor(*file); });
   if (is_open) return lease;
   struct stat attributes{};
   const std::error_code error = open_descriptor(*file, file->reopen_flags, attributes);
@@ -93,12 +93,12 @@ std::error_code DescriptorCache::open_descriptor(File& file, int flags, struct s
   // By now the path may be deleted or name another file.
   std::error_code error = ::fstat(descriptor, &attributes) == 0 ? std::error_code() : make_system_error();
   if (!error) {
-    const std::lock_guard lock(mutex_);
+    const std::lock_guard lock(registry_->mutex);
     const std::pair identity(attributes.st_dev, attributes.st_ino);
     if (file.descriptor < 0 && file.identity.value_or(identity) == identity) {
       file.identity = identity;
       file.descriptor = descriptor;
-      file.open_position = open_files_.insert(open_files_.end(), &file);
+      file.open_position = registry_->open_files.insert(registry_->open_files.end(), &file);
       return {};
     }
     error = make_system_error(ESTALE);
@@ -108,9 +108,11 @@ std::error_code DescriptorCache::open_descriptor(File& file, int flags, struct s
 }
 
 void DescriptorCache::release_descriptor(File& file) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(file.registry->mutex);
   --file.use_count;
-  if (file.descriptor >= 0) open_files_.splice(open_files_.end(), open_files_, file.open_position);
+  if (file.descriptor >= 0)
+    file.registry->open_files.splice(file.registry->open_files.end(), file.registry->open_files,
+                                     file.open_position);
 }
 
 void DescriptorCache::change_path(const std::string& path, std::error_code& error,
@@ -118,10 +120,10 @@ void DescriptorCache::change_path(const std::string& path, std::error_code& erro
   const std::string prefix = normalize_path(path);
   // Outlives the lock, which the destructor of a file takes.
   std::vector<std::pair<std::shared_ptr<File>, bool>> files;
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock(registry_->mutex);
   const auto position = changing_paths_.insert(prefix);
-  for (auto item = files_.lower_bound(prefix); item != files_.end() && item->first.starts_with(prefix);
-       ++item) {
+  for (auto item = registry_->files.lower_bound(prefix);
+       item != registry_->files.end() && item->first.starts_with(prefix); ++item) {
     std::shared_ptr<File> file = item->second.lock();
     if (!file) continue;
     ++file->use_count;
@@ -142,14 +144,15 @@ void DescriptorCache::change_path(const std::string& path, std::error_code& erro
 void DescriptorCache::close_idle_descriptors(size_t max_count) {
   std::vector<int> descriptors;
   {
-    const std::lock_guard lock(mutex_);
-    for (auto item = open_files_.begin(); item != open_files_.end() && open_files_.size() > max_count;) {
+    const std::lock_guard lock(registry_->mutex);
+    for (auto item = registry_->open_files.begin();
+         item != registry_->open_files.end() && registry_->open_files.size() > max_count;) {
       if ((*item)->use_count != 0) {
         ++item;
         continue;
       }
       descriptors.push_back(std::exchange((*item)->descriptor, -1));
-      item = open_files_.erase(item);
+      item = registry_->open_files.erase(item);
     }
   }
   for (const int descriptor : descriptors) ::close(descriptor);

@@ -25,7 +25,7 @@ class DescriptorCache {
 
   explicit DescriptorCache(size_t capacity) : capacity_(capacity) {}
 
-  // Like open(2), with access for the owner only. The file must not outlive the cache.
+  // Like open(2), with access for the owner only. The file may be destroyed after the cache.
   tl::expected<std::shared_ptr<File>, std::error_code> open_file(const std::string& path, int flags,
                                                                  struct stat& attributes);
   // Fails with ESTALE if another program has deleted or replaced the file since its descriptor was closed.
@@ -37,16 +37,21 @@ class DescriptorCache {
   void close_idle_descriptors(size_t max_count);
 
  private:
+  // The files share it, because a result that waits on the event loop may hold one after its disk is gone.
+  struct Registry {
+    std::mutex mutex;
+    // By normalized path.
+    std::multimap<std::string, std::weak_ptr<File>> files;
+    // Those with a descriptor, the least recently used first.
+    std::list<File*> open_files;
+  };
+
   // The caller has incremented the use count of `file`.
   std::error_code open_descriptor(File& file, int flags, struct stat& attributes);
-  void release_descriptor(File& file);
+  static void release_descriptor(File& file);
 
   const size_t capacity_;
-  std::mutex mutex_;
-  // By normalized path.
-  std::multimap<std::string, std::weak_ptr<File>> files_;
-  // Those with a descriptor, the least recently used first.
-  std::list<File*> open_files_;
+  const std::shared_ptr<Registry> registry_ = std::make_shared<Registry>();
   // The normalized arguments of the calls of change_path() in progress.
   std::multiset<std::string> changing_paths_;
 };
