@@ -52,7 +52,7 @@ class TaskFaultTest(unittest.TestCase):
         self.addCleanup(store.shutdown)
         self.addCleanup(self.fault_ended.set)
         self.enterContext(mock.patch.dict(os.environ, make_environment(f"http://127.0.0.1:{store.server_port}")))
-        self.lab = self.enterContext(Lab(LAB_OPTIONS, retry_s=90))
+        self.lab = self.enterContext(Lab(LAB_OPTIONS, spreads_requests=True, retry_s=90))
         self.key_path = self.lab.root_directory / "key"
         subprocess.run([BINARY_DIRECTORY / "twinstore", "backup", "create-key", self.key_path], check=True)
 
