@@ -1,4 +1,4 @@
-# CH6: one controller that misses the active one blocks status and every change
+# CH7: one controller that misses the active one blocks status and every change
 
 Model-written. Found by a model-written tester, with a packet filter between two controllers.
 
