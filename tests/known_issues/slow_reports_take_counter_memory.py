@@ -1,4 +1,4 @@
-# ruff: noqa: ANN
+# ruff: noqa: ANN001, ANN201
 """Reports that download their pages slowly fill half of a node's memory budget, and a counter cannot read 4 MB.
 
 With --control, the reports download each page at once.
