@@ -14,4 +14,6 @@ If the reclaimer ran before that job, RocksDB accepted a compaction of 13 MB wit
 **Cost.** One `statvfs` call for each compaction job.
 
 **Not changed.** `run_without_limit` also lifts the limit for an automatic compaction that runs between the steps of a manual one. No trace showed that.
-A compaction that has started still fails the disk if something else takes its space.
+
+**A running compaction.** It kept the measurement of its start, and failed the disk if another program then took the space. It now measures before each write, and is abandoned, which frees its output. `LostSpaceTest` fails without that. It was not run on a cluster.
+A disk whose log or flush finds the file system full still fails, as the manual says. etcd's defragmentation on a full disk is not changed.

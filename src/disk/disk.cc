@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <set>
 #include <thread>
 
 #include "disk/aligned_buffer.h"
@@ -16,6 +17,8 @@ namespace fs = std::filesystem;
 using Lease = DescriptorCache::Lease;
 
 constexpr int kBlockReadAttemptCount = 3;
+// Faults that hit any read with one probability pass each round with a probability of at most 1/4.
+constexpr size_t kUnstableBlockRoundCount = 16;
 constexpr size_t kMaxOtherFileCount = 4;
 // How long an operation waits for a free descriptor. The budget leaves some, so the cause is outside the
 // process.
@@ -149,14 +152,54 @@ Result<size_t> DiskFile::read_block(uint64_t offset, std::span<char> buffer) con
     Result<size_t> count = read_once(offset, buffer);
     if (!is_medium_error(count)) return count;
     // A device that is offline fails every read, and has lost nothing.
-    if (const Result<> other = read_other_file(); !other) {
+    if (const auto other = read_other_file(); !other) {
       return make_error(ErrorCode::kUnavailable, "{}; {}", count.error().message, other.error().message);
     }
     if (attempt == kBlockReadAttemptCount) return count;
   }
 }
 
-Result<> DiskFile::read_other_file() const {
+Result<size_t> DiskFile::read_twice(uint64_t offset, std::span<char> buffer, size_t* unreadable_count) const {
+  const auto read_into = [&](std::span<char> target) {
+    // Another object may be appending to the file.
+    return read(offset, target, unreadable_count).map([&](size_t count) {
+      return std::min(count, size_ - std::min(size_, offset));
+    });
+  };
+  Result<size_t> size = read_into(buffer);
+  TWINSTORE_TRY_IO(size);
+  const AlignedBuffer copy(buffer.size());
+  const Result<size_t> copy_size = read_into(copy.get_span().first(buffer.size()));
+  TWINSTORE_TRY_IO(copy_size);
+  if (*copy_size != *size)
+    return make_error(ErrorCode::kUnavailable, "two reads of {} differ in size", path_);
+  for (size_t position = 0; position < *size; position += kBlockBytes) {
+    const std::span<char> block = buffer.subspan(position, std::min(kBlockBytes, *size - position));
+    if (std::ranges::equal(block, copy.get_span().subspan(position, block.size()))) continue;
+    const Error error = classify_unstable_block(offset + position);
+    if (error.code != ErrorCode::kDataLoss || unreadable_count == nullptr) return tl::unexpected(error);
+    ++*unreadable_count;
+    std::ranges::fill(block, 0);
+  }
+  return size;
+}
+
+Error DiskFile::classify_unstable_block(uint64_t offset) const {
+  const AlignedBuffer buffer;
+  std::set<std::string> blocks;
+  std::set<std::string> other_blocks;
+  while (blocks.size() < kUnstableBlockRoundCount) {
+    const Result<size_t> size = read(offset, buffer.get_span());
+    const Result<std::string> other_block = read_other_file();
+    if (other_block) other_blocks.insert(*other_block);
+    if (!size || !blocks.emplace(buffer.data(), *size).second || !other_block || other_blocks.size() > 1)
+      return {ErrorCode::kUnavailable, fmt::format("two reads of {} at offset {} differ", path_, offset)};
+  }
+  return {ErrorCode::kDataLoss,
+          fmt::format("each read of {} at offset {} returns other bytes", path_, offset)};
+}
+
+Result<std::string> DiskFile::read_other_file() const {
   std::vector<std::string> paths;
   TWINSTORE_TRY_IO(disk_.access_metadata("list", disk_.directory_, [&](std::error_code& error) {
     paths.clear();
@@ -171,7 +214,9 @@ Result<> DiskFile::read_other_file() const {
   const AlignedBuffer buffer;
   for (const std::string& path : paths) {
     const auto file = disk_.open_file(path, FileAccess::kReadDirect);
-    if (file && (*file)->read_once(0, buffer.get_span()).value_or(0) != 0) return {};
+    const size_t size = file ? (*file)->read_once(0, buffer.get_span()).value_or(0) : 0;
+    if (disk_.enable_fault_injection_) disk_.scheduler_.inject_bit_flip(buffer.get_span().first(size));
+    if (size != 0) return std::string(buffer.data(), size);
   }
   return make_error(ErrorCode::kUnavailable, "none of {} other files is readable", paths.size());
 }

@@ -73,6 +73,11 @@ class DiskFile {
   // A block is unreadable if its reads fail repeatedly while other files of the disk are readable. That is
   // kDataLoss, unless `unreadable_count` is given: the block then reads as zeros, and increments the count.
   Result<size_t> read(uint64_t offset, std::span<char> buffer, size_t* unreadable_count = nullptr) const;
+  // Like read() of whole blocks up to get_size(), but fails with kUnavailable unless two reads agree. A block
+  // is also unreadable if each of many reads returns other bytes, while another file of the disk keeps
+  // returning the same.
+  Result<size_t> read_twice(uint64_t offset, std::span<char> buffer,
+                            size_t* unreadable_count = nullptr) const;
   Result<> append(std::string_view data);
   // Waits until the device has the range, so that little background data is queued ahead of a log write.
   // The range is not durable yet.
@@ -97,8 +102,10 @@ class DiskFile {
   // These fail with kDataLoss on a medium error. Only read_block() confirms it.
   Result<size_t> read_once(uint64_t offset, std::span<char> buffer) const;
   Result<size_t> read_block(uint64_t offset, std::span<char> buffer) const;
-  // Succeeds if the device returns the first block of some other file.
-  Result<> read_other_file() const;
+  // For a block of which two reads differ: kDataLoss if it is unreadable, and otherwise kUnavailable.
+  [[nodiscard]] Error classify_unstable_block(uint64_t offset) const;
+  // The first block of some other file, as the device returns it.
+  Result<std::string> read_other_file() const;
   Result<> write(IoKind kind, uint64_t offset, std::string_view data);
   Result<DescriptorCache::Lease> acquire_descriptor() const;
   // Schedules `operation`, and passes it the file's descriptor.

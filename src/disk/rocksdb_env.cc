@@ -9,6 +9,7 @@
 #include <optional>
 #include <set>
 
+#include "disk/aligned_buffer.h"
 #include "disk/direct_appender.h"
 #include "disk/table_properties_verifier.h"
 
@@ -134,18 +135,10 @@ class ManifestFile final : public rocksdb::FSSequentialFile {
 
  private:
   IOStatus load_contents() {
-    std::array<std::string, 2> copies;
-    for (std::string& copy : copies) {
-      file_->evict_pages(0, 0);
-      copy.resize(file_->get_size());
-      Slice slice;
-      if (IOStatus status = read_slice(*file_, 0, copy, &slice); !status.ok()) return status;
-      copy.resize(slice.size());
-    }
-    if (copies[0] != copies[1])
-      return IOStatus::IOError(fmt::format("two reads of {} returned different bytes", file_->get_path()));
-    contents_ = std::move(copies[0]);
-    return IOStatus::OK();
+    const AlignedBuffer buffer(file_->get_size());
+    const Result<size_t> size = file_->read_twice(0, buffer.get_span());
+    if (size) contents_.emplace(buffer.data(), *size);
+    return convert_result(size);
   }
 
   std::unique_ptr<DiskFile> file_;
@@ -307,7 +300,8 @@ class DiskFileSystem final : public rocksdb::FileSystem {
   IOStatus NewSequentialFile(const std::string& path, const FileOptions&,
                              std::unique_ptr<rocksdb::FSSequentialFile>* file, IODebugContext*) override {
     if (path.ends_with("/IDENTITY")) return open_file<IdentityFile>(path, FileAccess::kRead, *file);
-    if (is_manifest(path)) return open_file<ManifestFile>(path, FileAccess::kRead, *file);
+    if (is_manifest(path) || path.ends_with("/CURRENT"))
+      return open_file<ManifestFile>(path, FileAccess::kReadDirect, *file);
     return open_file<SequentialFile>(path, FileAccess::kRead, *file);
   }
   IOStatus NewRandomAccessFile(const std::string& path, const FileOptions&,

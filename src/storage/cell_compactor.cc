@@ -18,7 +18,7 @@ constexpr uint64_t kMaxTableBytes = uint64_t{32} << 20;
 constexpr Duration kRetryInterval = 2s;
 // Purges take at most one part in this many of the compactor's time, however fast a queue is deleted.
 constexpr int kPurgePeriodFactor = 20;
-// A generation's share of the descriptors changes in such steps.
+// A generation's share of the open tables changes in such steps.
 constexpr size_t kOpenTableStep = 16;
 // Beyond this many outcome files, the consecutive half with the fewest bytes is merged. That rewrites each
 // outcome at most once, while the retention spans fewer flushes than the square of that half.
@@ -227,8 +227,9 @@ Result<> CellCompactor::run_gated(const Generation& generation, double urgency, 
                                                            database_.get_compaction_debt()));
     }
     work_start_time = SteadyClock::now();
+    // Another program may have taken the space. The next step reports an error of the measurement.
     return !is_cancelled_ && !database_.get_generations().is_dropped(generation) &&
-           budget.try_write(SpaceUse::kCompaction, byte_count, write);
+           budget.measure_capacity() && budget.try_write(SpaceUse::kCompaction, byte_count, write);
   };
   const Result<bool> is_finished =
       run_with_niceness(get_compaction_niceness(budget.is_low(), database_.get_compaction_debt()), [&] {

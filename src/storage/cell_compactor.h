@@ -21,7 +21,7 @@ class CellCompactor {
  private:
   using Work = absl::FunctionRef<Result<bool>()>;
 
-  // Gives each generation its share of the disk's descriptors, and deletes the tables that reads have
+  // Gives each generation its share of the disk's open tables, and deletes the tables that reads have
   // retained.
   Result<> maintain_tables();
   // These three return whether they have done anything.

@@ -62,16 +62,22 @@ uint64_t take_adjacent_parts(std::span<const ExtentPart>& parts, uint64_t max_ga
   return end;
 }
 
-}  // namespace
-
-Result<std::string> read_range(const DiskFile& file, uint64_t begin, uint64_t end, size_t* unreadable_count) {
+// `read` is a method of DiskFile, and gets whole blocks.
+Result<std::string> read_blocks(const DiskFile& file, decltype(&DiskFile::read) read, uint64_t begin,
+                                uint64_t end, size_t* unreadable_count) {
   if (begin >= end) return std::string();
   const uint64_t offset = align_down(begin);
   const AlignedBuffer buffer(end - offset);
-  return file.read(offset, buffer.get_span(), unreadable_count).map([&](size_t size) {
+  return (file.*read)(offset, buffer.get_span(), unreadable_count).map([&](size_t size) {
     return std::string(buffer.data() + std::min(size, begin - offset),
                        buffer.data() + std::min(size, end - offset));
   });
+}
+
+}  // namespace
+
+Result<std::string> read_range(const DiskFile& file, uint64_t begin, uint64_t end, size_t* unreadable_count) {
+  return read_blocks(file, &DiskFile::read, begin, end, unreadable_count);
 }
 
 Result<std::string> read_frames(const DiskFile& file, uint64_t begin, uint64_t end) {
@@ -81,14 +87,7 @@ Result<std::string> read_frames(const DiskFile& file, uint64_t begin, uint64_t e
 
 Result<std::string> read_range_twice(const DiskFile& file, uint64_t begin, uint64_t end,
                                      size_t* unreadable_count) {
-  auto first = read_range(file, begin, end, unreadable_count);
-  TWINSTORE_TRY_IO(first);
-  const auto second = read_range(file, begin, end, unreadable_count);
-  TWINSTORE_TRY_IO(second);
-  if (*first != *second) {
-    return make_error(ErrorCode::kUnavailable, "two reads of bytes {} to {} of a file differ", begin, end);
-  }
-  return first;
+  return read_blocks(file, &DiskFile::read_twice, begin, end, unreadable_count);
 }
 
 Result<std::string> read_whole_file(Disk& disk, const std::string& path) {

@@ -19,6 +19,7 @@ namespace twinstore {
 namespace {
 
 std::atomic<bool> is_hooked = false;
+std::atomic<bool> is_space_exhausted = false;
 std::mutex hook_mutex;
 std::string hooked_directory;
 SystemCallHook::Handler hook_handler;
@@ -59,9 +60,11 @@ SystemCallHook::SystemCallHook(const std::string& directory, Handler handler) {
 
 SystemCallHook::~SystemCallHook() {
   const std::lock_guard lock(hook_mutex);
-  is_hooked = false;
+  is_hooked = is_space_exhausted = false;
   hook_handler = nullptr;
 }
+
+void SystemCallHook::exhaust_free_space() { is_space_exhausted = true; }
 
 }  // namespace twinstore
 
@@ -93,7 +96,9 @@ int stat(const char* path, struct stat* result) noexcept { FORWARD_CALL(stat, -1
 int lstat(const char* path, struct stat* result) noexcept { FORWARD_CALL(lstat, -1, (path), path, result); }
 int fstat(int file, struct stat* result) noexcept { FORWARD_CALL(fstat, -1, (file), file, result); }
 int statvfs(const char* path, struct statvfs* result) noexcept {
-  FORWARD_CALL(statvfs, -1, (path), path, result);
+  const int code = [&] { FORWARD_CALL(statvfs, -1, (path), path, result); }();
+  if (twinstore::is_space_exhausted) result->f_bavail = result->f_bfree = 0;
+  return code;
 }
 int mkdir(const char* path, mode_t mode) noexcept { FORWARD_CALL(mkdir, -1, (path), path, mode); }
 int rename(const char* path, const char* target) noexcept { FORWARD_CALL(rename, -1, (path), path, target); }

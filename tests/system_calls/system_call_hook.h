@@ -16,6 +16,9 @@ class SystemCallHook {
   SystemCallHook(const SystemCallHook&) = delete;
   SystemCallHook& operator=(const SystemCallHook&) = delete;
   ~SystemCallHook();
+
+  // Until the hook is destroyed, statvfs() reports no free space. The handler may call this.
+  static void exhaust_free_space();
 };
 
 }  // namespace twinstore
