@@ -14,7 +14,7 @@ Model-written. Found by model-written testers. Fixed.
 - Tasks have an eighth of the limit, which bounds their number and their connections. A node refuses further tasks, and the command runs them elsewhere.
 - The outcome partitions of a backup share one client. Every command raises its soft limit.
 
-**Tests.** `DescriptorLimitTest`, `DescriptorCacheTest`, `DescriptorBudget`, and `ErrnoTest` with `EMFILE` and `ENFILE`.
+**Tests.** `tests/regression/create_fails_with_many_keyspaces.py`, `DescriptorLimitTest`, `DescriptorCacheTest`, `DescriptorBudget`, and `ErrnoTest` with `EMFILE` and `ENFILE`.
 
 **Cost.** Disks have three eighths of the limit instead of a half. The lowest accepted limit is unchanged.
 

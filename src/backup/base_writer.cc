@@ -315,11 +315,17 @@ Result<RepositoryBase> write_base(const Repository& repository, RepositoryBase b
   std::stop_source partitions_stop;
   const std::stop_token partitions_token = partitions_stop.get_token();
   const std::stop_callback forward_stop(stop, [&] { partitions_stop.request_stop(); });
+  // Each keyspace has a partition of outcomes, and each client has a thread and several descriptors.
+  const auto outcome_client = source.create_client();
+  if (!outcome_client) return tl::unexpected(outcome_client.error());
   const auto write_partitions = [&]() -> Result<> {
-    const auto client = source.create_client();
-    if (!client) return tl::unexpected(client.error());
+    Result<std::unique_ptr<BlockingClient>> record_client;
     for (int index = next_partition++; index < plan.partitions_size(); index = next_partition++) {
       if (plan.partitions(index).has_origin()) continue;
+      const bool has_outcomes = plan.partitions(index).has_outcomes();
+      if (!has_outcomes && *record_client == nullptr) record_client = source.create_client();
+      const auto& client = has_outcomes ? outcome_client : record_client;
+      if (!client) return tl::unexpected(client.error());
       if (source.nodes != nullptr) delegate_partition(plan, index, **client, source, partitions_token);
       const auto written = write_partition(repository, plan, index, **client, source, partitions_token);
       if (!written) return tl::unexpected(written.error());

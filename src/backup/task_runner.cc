@@ -159,7 +159,8 @@ class TaskRunner::RunningTask {
     config.actor = task_.actor();
     config.office = task_.office();
     if (task_.has_base()) config.sites = {{config.home_site, {config.sites.at(config.home_site).front()}}};
-    return BlockingClient::create(std::move(config), {.route_to_owners = !task_.has_base()});
+    return BlockingClient::create(std::move(config), {.route_to_owners = !task_.has_base()},
+                                  runner_.descriptors_.task_connections_per_node);
   }
 
   void set_record_count(uint64_t count) {
@@ -242,14 +243,17 @@ class TaskRunner::RunningTask {
   std::future<void> thread_;
 };
 
-TaskRunner::TaskRunner(Runtime& runtime, std::vector<std::string> locations, ClientConfig client_config)
+TaskRunner::TaskRunner(Runtime& runtime, std::vector<std::string> locations, ClientConfig client_config,
+                       const DescriptorBudget& descriptors)
     : runtime_(runtime),
       locations_(std::move(locations)),
       client_config_(std::move(client_config)),
+      descriptors_(descriptors),
       cpus_(get_cpu_affinity()) {}
 
 Result<std::unique_ptr<TaskRunner>> TaskRunner::create(Runtime& runtime, const ProcessConfig& config,
-                                                       std::vector<std::string> locations) {
+                                                       std::vector<std::string> locations,
+                                                       const DescriptorBudget& descriptors) {
   for (const std::string& location : locations) {
     if (!is_location_within(location, location) || split_location(location) == split_location(kS3Scheme)) {
       return make_error(
@@ -269,7 +273,8 @@ Result<std::unique_ptr<TaskRunner>> TaskRunner::create(Runtime& runtime, const P
     urls.insert(node.name == config.name ? urls.begin() : urls.end(), "https://" + node.client_address);
     if (node.name == config.name) client.home_site = site;
   }
-  return std::unique_ptr<TaskRunner>(new TaskRunner(runtime, std::move(locations), std::move(client)));
+  return std::unique_ptr<TaskRunner>(
+      new TaskRunner(runtime, std::move(locations), std::move(client), descriptors));
 }
 
 TaskRunner::~TaskRunner() {
@@ -299,9 +304,11 @@ Result<> TaskRunner::start_task(wire::TaskPoll& poll, const std::string& root) {
     return make_error(ErrorCode::kInvalidArgument, "taskId must have 1 to {} bytes", kMaxTaskIdBytes);
   if (Result<> valid = validate_task(poll.task()); !valid) return valid;
   remove_expired_tasks();
+  const auto max_count =
+      std::min<ptrdiff_t>(kMaxNodeTaskCount, static_cast<ptrdiff_t>(descriptors_.task_count));
   if (tasks_.size() >= kMaxKnownTaskCount || std::ranges::count_if(tasks_, [](const auto& entry) {
                                                return !entry.second->has_ended();
-                                             }) >= kMaxNodeTaskCount)
+                                             }) >= max_count)
     return make_error(ErrorCode::kResourceExhausted, "the node has too many tasks of backups and restores");
   tasks_[poll.task_id()] = std::make_unique<RunningTask>(*this, poll, root);
   return {};

@@ -5,6 +5,7 @@
 #include "client/client_config.h"
 #include "common/process_config.h"
 #include "common/runtime.h"
+#include "net/descriptor_budget.h"
 #include "twinstore/wire/backup_task.pb.h"
 
 namespace twinstore {
@@ -16,7 +17,8 @@ class TaskRunner {
  public:
   // Tasks may use the directories and s3:// URLs under `locations`, and the calling thread's CPUs.
   static Result<std::unique_ptr<TaskRunner>> create(Runtime& runtime, const ProcessConfig& config,
-                                                    std::vector<std::string> locations);
+                                                    std::vector<std::string> locations,
+                                                    const DescriptorBudget& descriptors);
   // Ends the process if a task does not stop soon, since it may be blocked in a call to the store.
   ~TaskRunner();
 
@@ -25,7 +27,8 @@ class TaskRunner {
  private:
   class RunningTask;
 
-  TaskRunner(Runtime& runtime, std::vector<std::string> locations, ClientConfig client_config);
+  TaskRunner(Runtime& runtime, std::vector<std::string> locations, ClientConfig client_config,
+             const DescriptorBudget& descriptors);
 
   Result<> start_task(wire::TaskPoll& poll, const std::string& root);
   void remove_expired_tasks();
@@ -34,6 +37,7 @@ class TaskRunner {
   const std::vector<std::string> locations_;
   // Without a token. The first URL of its home site is this node's.
   const ClientConfig client_config_;
+  const DescriptorBudget descriptors_;
   const std::vector<int> cpus_;
   std::map<std::string, std::unique_ptr<RunningTask>> tasks_;
   bool is_expiry_scheduled_ = false;

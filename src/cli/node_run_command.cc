@@ -120,12 +120,12 @@ Result<int> run_node(const NodeArguments& arguments) {
   if (!host) return tl::unexpected(host.error());
   EventLoop& loop = (*host)->get_loop();
 
+  const DescriptorBudget& descriptors = (*host)->get_descriptor_budget();
   // Before the disks, which are then closed when it ends the process.
-  const auto backup_tasks = TaskRunner::create(loop, *config, arguments.backup_locations);
+  const auto backup_tasks = TaskRunner::create(loop, *config, arguments.backup_locations, descriptors);
   if (!backup_tasks) return tl::unexpected(backup_tasks.error());
   StorageOptions storage_options = make_storage_options(*config, *spec, *mode);
   storage_options.enable_fault_injection = arguments.enable_fault_injection;
-  const DescriptorBudget& descriptors = (*host)->get_descriptor_budget();
   storage_options.open_table_count = descriptors.table_count_per_disk;
   const auto opener = create_directory_opener(loop, std::move(storage_options));
 
