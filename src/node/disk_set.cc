@@ -7,6 +7,7 @@
 #include "cluster/disk_history.h"
 #include "cluster/timestamp_samples.h"
 #include "cluster/update_codec.h"
+#include "common/text.h"
 #include "node/disk_identity_check.h"
 #include "node/space_guard.h"
 
@@ -79,6 +80,8 @@ void DiskSet::open_disk_if_due(DiskId id, Slot& slot) {
 }
 
 void DiskSet::fail_disk(DiskId id, Slot& slot, Error error) {
+  // It may quote a damaged file or name, and a report with invalid UTF-8 does not parse.
+  if (!is_valid_utf8(error.message)) error.message = escape_text(error.message);
   slot.is_refused = error.code == ErrorCode::kPermissionDenied;
   if (error.message != slot.error)
     spdlog::error("disk {} {}: {}", id, slot.is_refused ? "is refused" : "failed", error.message);
