@@ -1,10 +1,12 @@
 #include "storage/disk_inspection.h"
 
 #include "storage/cell_recovery.h"
+#include "storage/disk_files.h"
 #include "storage/disk_layout.h"
 #include "storage/disk_recovery.h"
 #include "storage/generation_state.h"
 #include "storage/log_recovery.h"
+#include "storage/value_log_files.h"
 
 namespace twinstore {
 namespace {
@@ -30,6 +32,7 @@ Result<> inspect_cells(Disk& disk, uint64_t min_sequence, DiskInspection& inspec
 
 Result<DiskInspection> inspect_disk(const std::filesystem::path& directory) {
   Disk disk(directory, DiskMode::kReal, false);
+  disk.refuse_writes();
   const auto lock = lock_disk(disk);
   TWINSTORE_TRY_IO(lock);
   auto log = recover_log(disk, LogVerification::kAllSegments);
@@ -38,6 +41,10 @@ Result<DiskInspection> inspect_disk(const std::filesystem::path& directory) {
     return make_error(ErrorCode::kNotFound, "{} is not a Twinstore disk: it has no manifest and no log",
                       directory.string());
   }
+  TWINSTORE_TRY_IO(verify_logged_values(disk, *log));
+  const auto damaged_files = verify_disk_files(disk);
+  TWINSTORE_TRY_IO(damaged_files);
+  std::ranges::copy(*damaged_files, std::back_inserter(log->damage));
   const auto verification = read_verification_progress(disk);
   TWINSTORE_TRY_IO(verification);
   const auto quarantined_bytes = disk.measure_directory(get_quarantine_directory(disk));
