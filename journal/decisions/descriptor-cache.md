@@ -17,6 +17,7 @@ Three kinds of file keep their descriptor:
 | Deleted, renamed or replaced while open | Its path no longer leads to it. Readers of outcome files and segments rely on outliving the name. `Disk` makes all such changes, so it first reopens those files. |
 
 A reopened file must have the same device and inode. Otherwise the disk fails without a verdict of damage, and its recovery decides.
+The files share the cache's lists. At first they did not, and tests crashed that dropped a file after its disk.
 Each disk has its own cache, so that no disk waits for another's `close`.
 
 An operation takes the cache's mutex twice, and allocates its lease. The scheduler's mutex is already taken twice. The effect on throughput was not measured.
