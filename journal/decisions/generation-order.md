@@ -20,15 +20,15 @@ The controllers may not reach each other, so the nodes, which hold the data, hav
 ## Numbers
 
 A generation is `round × 100,000 + controller index × 100`, in the first round above everything that the present controllers, the nodes and the map show. Its first revision is 10^6 times that, as in 0.3.0,
-so any two are 10^8 revisions apart, and 36,000 recoveries after one of 0.3.0 stay below 2^53.
+so any two are 10^8 revisions apart, and the round is at least the number of 15 s periods since 2023. Revisions then exceed 2^53, and JSON has them as strings.
 
 ## What the clock provided
 
-It ordered a recovery after one that no reachable process knew. No other evidence does, so these cases now have rules:
+It orders a recovery after one that no reachable process knows, and no other evidence does. The first design dropped it, which was a [regression](../bugs/bug-LD9-abandoned-recovery-outranks-later.md). It now gives the round a floor. For a wrong clock, these cases have rules:
 
 - **One of the two still waits for the other's disks.** The higher one wins, and finds the other's writes in the inventories.
 - **Both have declared disks lost.** Both may have served, and an arbitrary order could replace the live history with the abandoned one. The map lists its generations, and a node refuses an unrelated one that
-  lacks its fences and has others. Status reports `MAP_CONFLICT`. With the clock, the later recovery won by itself.
+  lacks its fences and has others. Status reports `MAP_CONFLICT`.
 - **The state files were deleted.** A disk's outline raises its node's generation, so the controllers ask for another recovery.
 
 ## Limits

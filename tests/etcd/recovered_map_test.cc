@@ -51,13 +51,22 @@ TEST(RecoveredMap, GenerationsOfAllControllersAreAGapApartAndAboveTheKnownOne) {
   for (const uint64_t known : {1, 100'000, 199'900, 199'999, 1'800'000'000}) {
     Revision previous = get_first_revision(known);
     for (PeerId controller = kFirstControllerId; controller <= kLastControllerId; ++controller) {
-      const uint64_t generation = choose_generation(controller, known, 0);
-      EXPECT_EQ(choose_generation(controller, 1, get_first_revision(known)), generation);
+      const uint64_t generation = choose_generation(controller, known, 0, 0);
+      EXPECT_EQ(choose_generation(controller, 1, get_first_revision(known), 0), generation);
       const Revision revision = get_first_revision(generation);
       ASSERT_GE(revision, previous + 4 * kMinGenerationGap);
       previous = revision;
     }
   }
+}
+
+TEST(RecoveredMap, ClockOrdersOnlyRecoveriesThatDoNotKnowEachOther) {
+  constexpr uint64_t kMicros = 1'800'000'000'000'000;
+  const uint64_t abandoned = choose_generation(kLastControllerId, 1, 0, kMicros);
+  EXPECT_GT(choose_generation(kFirstControllerId, 1, 0, kMicros + 15s / 1us), abandoned);
+  EXPECT_GT(choose_generation(kFirstControllerId, abandoned, 0, 0), abandoned);
+  EXPECT_NE(choose_generation(kFirstControllerId, 1, 0, kMicros), abandoned);
+  EXPECT_LT(choose_generation(kLastControllerId, 1, 0, INT64_MAX), INT64_MAX / get_first_revision(2) * 2);
 }
 
 TEST(RecoveredMap, DisksOfRestartedOrSilentNodesAreDownUntilTheyReport) {

@@ -501,13 +501,14 @@ TEST_P(ForcedRecoveryTest, SecondRecoveryNeedsNoEvidenceFromTheConfigsOfTheFirst
 TEST_P(ForcedRecoveryTest, HigherGenerationKeepsTheWritesOfAConcurrentOne) {
   base = get_cluster().get_map().make_complete_update();
   const DiskId south_member = get_south_member();
-  recover_controllers(get_cluster().list_nodes(), choose_generation(kFirstControllerId, 1, base.revision()));
+  recover_controllers(get_cluster().list_nodes(),
+                      choose_generation(kFirstControllerId, 1, base.revision(), 0));
   cut({north_member}, get_cluster().list_peers());
   run_for(15s);
   cut({south_member}, get_cluster().list_peers());
   run_for(15s);
   ASSERT_TRUE(put_text("revoked"));
-  recover_controllers({north_member}, choose_generation(kFirstControllerId + 1, 1, base.revision()));
+  recover_controllers({north_member}, choose_generation(kFirstControllerId + 1, 1, base.revision(), 0));
   get_network().remove_all_faults();
   EXPECT_EQ(read_value().text(), "revoked");
 }

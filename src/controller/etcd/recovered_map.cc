@@ -13,11 +13,15 @@ namespace {
 
 // The gap must also follow the lost epochs, which are less than kMinGenerationGap above the recovered ones.
 constexpr uint64_t kMinIncrement = 2 * kMinGenerationGap;
-// The distance between the generations that two controllers can choose in one round. Revisions stay below
-// 2^53 for 36,000 recoveries after a generation of release 0.3.0, which is a Unix time.
+// The distance between the generations that two controllers can choose in one round.
 constexpr uint64_t kGenerationStride = 100;
 static_assert(kGenerationStride * kGenerationRevisionFactor >= 2 * kMinIncrement);
 constexpr uint64_t kRoundLength = kGenerationStride * (kLastControllerId - kFirstControllerId + 1);
+// The clock's rounds run from 2023 to 2061, which leaves revisions below 2^63 for millions of recoveries.
+constexpr Duration kRoundDuration = 15s;
+constexpr Duration kFirstRoundTime = 1'700'000'000s;
+constexpr int64_t kLastClockRound = 80'000'000;
+static_assert(kLastClockRound * kRoundLength < INT64_MAX / kGenerationRevisionFactor);
 
 // Whether a volume could have continued with the evidence of only `disks`.
 bool can_continue_on(const ClusterMap& map, const std::set<DiskId>& disks) {
@@ -83,9 +87,13 @@ wire::VolumeInfo make_recovered_row(const ClusterMap& base, const wire::VolumeIn
 
 }  // namespace
 
-uint64_t choose_generation(PeerId controller, uint64_t known_generation, Revision known_revision) {
+uint64_t choose_generation(PeerId controller, uint64_t known_generation, Revision known_revision,
+                           uint64_t wall_micros) {
   const uint64_t known = std::max(known_generation, known_revision / kGenerationRevisionFactor);
-  const uint64_t round = (known + kGenerationStride) / kRoundLength + 1;
+  const int64_t clock_round =
+      (static_cast<int64_t>(wall_micros) - kFirstRoundTime / 1us) / (kRoundDuration / 1us);
+  const uint64_t round = std::max<uint64_t>((known + kGenerationStride) / kRoundLength + 1,
+                                            std::clamp<int64_t>(clock_round, 0, kLastClockRound));
   return round * kRoundLength + (controller - kFirstControllerId) * kGenerationStride;
 }
 

@@ -5,8 +5,10 @@
 namespace twinstore {
 
 // A generation above `known_generation` and above that of `known_revision`, which no other controller can
-// choose. The revisions and epochs of any two such generations are kMinGenerationGap apart.
-uint64_t choose_generation(PeerId controller, uint64_t known_generation, Revision known_revision);
+// choose. The revisions and epochs of any two such generations are kMinGenerationGap apart. `wall_micros`
+// only orders it after an abandoned generation that no reachable process knows.
+uint64_t choose_generation(PeerId controller, uint64_t known_generation, Revision known_revision,
+                           uint64_t wall_micros);
 
 // The complete map with which `generation` continues `base`. The lost controllers may have committed further
 // revisions, so the new revisions and epochs start above any that an earlier generation can have reached.

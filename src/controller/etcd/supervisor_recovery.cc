@@ -162,8 +162,9 @@ void EtcdSupervisor::end_map_search(const Result<>& result) {
 
 Result<> EtcdSupervisor::start_generation(const ClusterMap& base, const StartEvidence& evidence) {
   wire::SupervisorState state;
-  state.set_generation(choose_generation(
-      id_, std::max(find_highest_generation(evidence), evidence.node_generation), base.get_revision()));
+  state.set_generation(
+      choose_generation(id_, std::max(find_highest_generation(evidence), evidence.node_generation),
+                        base.get_revision(), runtime_.get_wall_micros()));
   const wire::MapUpdate recovered =
       make_recovered_map(base, {}, state.generation(), runtime_.get_wall_micros());
   state.add_voters(id_);
