@@ -284,7 +284,9 @@ void Controller::decide() {
   }
   if (now < resume_time_) return;
   const ClusterView view = detector_.assess_cluster(get_map(), reports_, now);
-  if (!writer_.can_commit() || is_behind_nodes()) return;
+  if (peers_.should_await_relays(get_map(), reports_, is_active(), now) || !writer_.can_commit() ||
+      is_behind_nodes())
+    return;
   if (get_map().get_revision() == 0) {
     wire::MapUpdate update = options_.initial_map;
     update.set_is_complete(true);

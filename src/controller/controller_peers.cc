@@ -89,6 +89,23 @@ PeerId ControllerPeers::find_relay_target(NodeId node, Time now) const {
   return active != 0 && std::ranges::count(peers_.at(active).report.unheard_nodes(), node) > 0 ? active : 0;
 }
 
+bool ControllerPeers::should_await_relays(const ClusterMap& map, const ReportTable& reports, bool is_active,
+                                          Time now) {
+  if (activity_timer_.add_sample(is_active, now, timing_.suspicion_timeout) || !is_active) return false;
+  const auto is_heard_by_peer = [&](NodeId node) {
+    return std::ranges::any_of(peers_, [&](const auto& entry) {
+      const PeerRecord& peer = entry.second;
+      return now - peer.receive_time < 2 * timing_.heartbeat_interval &&
+             std::ranges::count(peer.report.unheard_nodes(), node) == 0;
+    });
+  };
+  return std::ranges::any_of(map.get_nodes(), [&](const auto& entry) {
+    const NodeRecord* record = reports.find_current_record(entry.first, now);
+    return (record == nullptr || now - record->receive_time > 3 * timing_.heartbeat_interval) &&
+           is_heard_by_peer(entry.first);
+  });
+}
+
 PeerId ControllerPeers::choose_better_leader(const ClusterMap& map, Time now) const {
   const wire::ClusterSettings& settings = map.get_settings();
   const std::set<PeerId> voters = list_intended_voters(settings);

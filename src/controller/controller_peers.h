@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cluster/cluster_map.h"
+#include "controller/evidence_timer.h"
 #include "controller/report_table.h"
 
 namespace twinstore {
@@ -31,6 +32,10 @@ class ControllerPeers {
   [[nodiscard]] PeerId find_active_controller(Time now) const;
   // The active controller, if it does not receive `node`'s reports directly; else 0 (C9).
   [[nodiscard]] PeerId find_relay_target(NodeId node, Time now) const;
+  // Call before each decision. Whether this controller has just become active, and another one hears a node
+  // whose reports have yet to be relayed. A link cut would otherwise be won by the site of the new leader.
+  [[nodiscard]] bool should_await_relays(const ClusterMap& map, const ReportTable& reports, bool is_active,
+                                         Time now);
   // The controller to which this one should hand leadership, or 0. A witness leads while it reliably
   // reaches both sites, so that the loss of a site needs no election. While the quorum is pinned, a
   // controller of that site leads instead.
@@ -47,6 +52,7 @@ class ControllerPeers {
   std::map<PeerId, PeerRecord> peers_;
   bool reaches_both_sites_ = false;
   std::optional<Time> reach_change_time_;
+  ConditionTimer activity_timer_;
 };
 
 }  // namespace twinstore

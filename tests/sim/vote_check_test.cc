@@ -26,6 +26,14 @@ std::vector<wire::NodeInfo> list_rows(const VoteModel& model) {
 
 bool is_up(const VoteModel& model, PeerId id) { return model.get_process_state(id) == ProcessState::kUp; }
 
+// `model`, in which the members run that also vote in `other`.
+VoteModel start_common_voters(VoteModel model, const VoteModel& other) {
+  for (const PeerId id : other.list_voters()) {
+    if (model.list_voters().contains(id)) model.set_member_running(id);
+  }
+  return model;
+}
+
 // From one voter in each location, while a further controller of each site runs. No single addition is safe.
 bool is_growing_from_three(const VoteModel& model) {
   std::multiset<SiteId> voter_sites;
@@ -167,6 +175,12 @@ class VoteCheck {
     const wire::ClusterSettings& settings = model.get_settings();
     const size_t voter_count = model.list_voters().size();
     require(next.has_quorum_without(std::nullopt), "a step keeps the quorum", next);
+    if (!model.has_announced_change() && next.list_voters().contains(next.get_changing_controller())) {
+      std::set<PeerId> remaining = next.list_voting();
+      remaining.erase(next.get_changing_controller());
+      require(voter_count > 2 && 2 * remaining.size() >= voter_count,
+              "a removal is announced only if it can follow", next);
+    }
     require(voter_count == 1 || next.list_voters().size() > 1, "a step keeps two voters", next);
     // Status has counted the voter whose member is being replaced.
     const bool is_replacing =
@@ -176,6 +190,9 @@ class VoteCheck {
                              voter_count == 1 || is_replacing;
       require(is_exempt || !model.has_quorum_without(site) || next.has_quorum_without(site),
               "a step keeps the quorum for the loss of a site that is not pinned", next);
+      require(is_exempt || !start_common_voters(model, next).has_quorum_without(site) ||
+                  start_common_voters(next, model).has_quorum_without(site),
+              "a step keeps that quorum for the time when the other voters are back", next);
     }
     if (next.get_settings().quorum_pin().is_for_drain() && !settings.has_quorum_pin() &&
         !model.has_announced_change())
@@ -356,6 +373,24 @@ TEST_P(VoteCheckTest, NoAcceptedCommandCostsTheQuorum) {
 INSTANTIATE_TEST_SUITE_P(Bounds, VoteCheckTest,
                          testing::Values(Bounds{1, 2, 1}, Bounds{1, 3, 0}, Bounds{3, 1, 1}, Bounds{3, 2, 0},
                                          Bounds{1, 1, 2}));
+
+TEST(VoteKnownIssueTest, GrowthFromOneVoterInEachLocationIsExpectedToExposeASiteLoss) {
+  VoteModel model(1);
+  // Indexes 1 and 3 are the second controllers of the sites.
+  const auto set_states = [&](const std::vector<PeerId>& indexes, ProcessState state) {
+    for (const PeerId index : indexes) model.set_process_state(kFirstControllerId + index, state);
+  };
+  set_states({1, 3}, ProcessState::kDown);
+  model.recover_on(kFirstControllerId);
+  ASSERT_TRUE(model.finish_steps() && is_failover_ready(model));
+  set_states({1, 3}, ProcessState::kUp);
+  for (int step = 0; step < 20 && is_failover_ready(model); ++step)
+    model.take_membership_step(kFirstControllerId);
+  ASSERT_FALSE(is_failover_ready(model))
+      << "the issue is fixed: delete this test and is_growing_from_three()";
+  ASSERT_TRUE(model.finish_steps() && is_failover_ready(model));
+  GTEST_SKIP() << "expected failure: between the two additions, one site has half of the votes";
+}
 
 }  // namespace
 }  // namespace twinstore

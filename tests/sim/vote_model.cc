@@ -109,6 +109,11 @@ void VoteModel::set_process_state(PeerId id, ProcessState state) {
   machine.has_data &= machine.role == Role::kVoter;
 }
 
+void VoteModel::set_member_running(PeerId id) {
+  machines_.at(id).state = ProcessState::kUp;
+  machines_.at(id).has_data = true;
+}
+
 void VoteModel::erase_data(PeerId id) { machines_.at(id).has_data = false; }
 
 StartEvidence VoteModel::make_evidence(PeerId leader) const {

@@ -31,6 +31,7 @@ class VoteModel {
   void recover_on(PeerId survivor);
 
   void set_process_state(PeerId id, ProcessState state);
+  void set_member_running(PeerId id);
   // A rollback has the same effect while a quorum is alive: the member is replaced.
   void erase_data(PeerId id);
 

@@ -160,6 +160,20 @@ TEST_F(WitnessTest, OneSiteWinsALinkCutInWhichTheWitnessesReachDifferentSites) {
   get_scenario().require_progress(1s);
 }
 
+class LinkCutElectionTest : public WitnessTest, public testing::WithParamInterface<uint64_t> {};
+
+// The new leader may be a site's controller, to which the other site's reports have yet to be relayed.
+TEST_P(LinkCutElectionTest, PreferredSiteWinsWhicheverControllerIsElected) {
+  start_cluster({.seed = GetParam(), .witness_count = 3});
+  run_for(3s);
+  cut_power({get_leader()});
+  cut_link();
+  ASSERT_TRUE(wait_until([&] { return get_settings().has_winner_site(); }));
+  EXPECT_EQ(get_settings().winner_site(), get_settings().preferred_site());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LinkCutElectionTest, testing::Range<uint64_t>(1, 13));
+
 TEST_F(WitnessTest, TwoMissingWitnessesEndFailoverReadiness) {
   start_with_witnesses(3);
   cut_power({kWitness, kWitness + 1});

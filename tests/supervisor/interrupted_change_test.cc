@@ -34,17 +34,21 @@ enum class FaultKind : uint8_t {
 struct Fault {
   FaultKind kind;
   Indexes targets;
+  // When the change begins.
+  ControllerIndex leader = kSouth1;
 };
 
 std::ostream& operator<<(std::ostream& stream, const Change& change) { return stream << change.name; }
 
 std::vector<Fault> list_faults(const Change& change, FaultKind kind) {
-  if (kind == FaultKind::kLinkCut || kind == FaultKind::kBlackout) return {{kind, kSeven}};
-  if (kind == FaultKind::kSiteLoss) {
-    if (change.before == kPinnedToSouth || change.after == kPinnedToSouth) return {{kind, kNorth}};
-    return {{kind, kNorth}, {kind, kSouth}};
-  }
   std::vector<Fault> faults;
+  const bool is_pinned = change.before == kPinnedToSouth || change.after == kPinnedToSouth;
+  for (const ControllerIndex leader : {kNorth1, kSouth1, kWitness1}) {
+    if (kind == FaultKind::kLinkCut || kind == FaultKind::kBlackout) faults.push_back({kind, kSeven, leader});
+    if (kind == FaultKind::kSiteLoss) faults.push_back({kind, kNorth, leader});
+    if (kind == FaultKind::kSiteLoss && !is_pinned) faults.push_back({kind, kSouth, leader});
+  }
+  if (!faults.empty()) return faults;
   for (const ControllerIndex index : kSeven) {
     if (std::ranges::count(change.before, index) + std::ranges::count(change.after, index) > 0)
       faults.push_back({kind, {index}});
@@ -89,10 +93,13 @@ TEST_P(InterruptedChangeTest, QuorumSurvivesASiteAndTheChangeCompletesWithoutAnO
   const auto& [change, kind] = GetParam();
   for (const Fault& fault : list_faults(change, kind)) {
     for (int step_count = 1;; ++step_count) {
-      SCOPED_TRACE(fmt::format("controller {}, after {} steps", int{fault.targets[0]}, step_count));
+      SCOPED_TRACE(fmt::format("controller {}, leader {}, after {} steps", int{fault.targets[0]},
+                               int{fault.leader}, step_count));
       SupervisedCluster cluster(change.before == kSeven ? 3 : 1);
       if (change.before == kPinnedToSouth) cluster.request_voters(change.before);
       ASSERT_TRUE(cluster.wait_until([&] { return cluster.has_requested_voters(); }));
+      if (std::ranges::count(change.before, fault.leader) > 0)
+        ASSERT_TRUE(cluster.move_leadership(fault.leader));
       cluster.start_controllers(change.after);
       if (kind == FaultKind::kRollback) cluster.save_image(fault.targets[0]);
       cluster.request_voters(change.after);

@@ -188,12 +188,21 @@ bool SupervisedCluster::has_requested_voters() {
          });
 }
 
-bool SupervisedCluster::has_empty_voter() const {
-  return std::ranges::any_of(model_.get_committed_store().members, [&](const auto& member) {
-    const auto has_log = [&](const ControllerProcess& controller) {
-      return controller.machine->wal.member_id == member.first && !controller.machine->wal.entries.empty();
-    };
-    return !member.second.is_learner && std::ranges::none_of(controllers_, has_log);
+bool SupervisedCluster::does_manual_require_confirmation() {
+  const auto get_last_entry = [&](PeerId id) {
+    const std::vector<EtcdModel::Entry>& entries = controllers_[id - kFirstControllerId].machine->wal.entries;
+    return std::pair(entries.empty() ? 0 : entries.back().term, entries.size());
+  };
+  const std::vector<VoterSet> configurations = list_configurations(get_status(kNorth1).state());
+  const auto latest_entry = get_last_entry(std::ranges::max(configurations.back(), {}, get_last_entry));
+  const auto has_data = [&](PeerId id) {
+    const EtcdModel::Wal& wal = controllers_[id - kFirstControllerId].machine->wal;
+    return !wal.entries.empty() && !model_.get_committed_store().removed_ids.contains(wal.member_id);
+  };
+  return std::ranges::any_of(configurations, [&](const VoterSet& voters) {
+    return (!std::ranges::all_of(voters, has_data) &&
+            std::cmp_less_equal(std::ranges::count_if(voters, has_data), get_quorum_size(voters.size()))) ||
+           has_quorum(voters, [&](PeerId id) { return get_last_entry(id) < latest_entry; });
   });
 }
 

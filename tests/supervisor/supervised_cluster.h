@@ -61,8 +61,9 @@ class SupervisedCluster {
   void request_voters(const Indexes& voters);
   // Whether the committed map has the requested voters, and etcd and their supervisors have no others.
   [[nodiscard]] bool has_requested_voters();
-  // Whether etcd has a voter that no controller has a log of, as in the middle of a replacement.
-  [[nodiscard]] bool has_empty_voter() const;
+  // By the actual logs, whether docs/controllers.md asks for `confirm-restart` if all controllers run without
+  // a quorum: at most a quorum of the voters have data, or a quorum of them lack the latest entry.
+  [[nodiscard]] bool does_manual_require_confirmation();
   // Asks the controller to commit the successor of the last committed revision.
   void start_commit(ControllerIndex index);
   [[nodiscard]] Revision get_committed_revision() const;

@@ -476,8 +476,7 @@ TEST_P(RandomBlackoutTest, MapNeverForksAndChangesCompleteWithoutAnOperator) {
       ASSERT_EQ(cluster.get_violation(), "") << cluster.describe_members();
       if (!has_progressed && seed % 2 == 1) return;
       if (!has_progressed) {
-        // Known issue U11: the blackout has interrupted a replacement.
-        ASSERT_TRUE(cluster.has_empty_voter()) << cluster.describe_members();
+        ASSERT_TRUE(cluster.does_manual_require_confirmation()) << cluster.describe_members();
         ASSERT_THAT(cluster.describe_members(), HasSubstr("confirm-restart"));
         fmt::print("seed {} needs a confirmation\n", seed);
         ASSERT_EQ(cluster.confirm_action(kNorth1, Request::ACTION_CONFIRM_RESTART), "");
@@ -544,9 +543,8 @@ TEST_P(RandomFaultTest, MapNeverForksAndChangesCompleteAfterCrashes) {
     return cluster.wait_until([&] { return cluster.has_requested_voters(); }, 180s);
   };
   if (!wait_for_voters() && seed % 2 == 0) {
-    // Known issue U11: in the middle of a change, the lagging members are more often a quorum.
-    ASSERT_NE(get_changing_voter(cluster.get_status(kNorth1).state()), 0) << cluster.describe_members();
-    ASSERT_THAT(cluster.describe_members(), HasSubstr("a majority lacks log entries"));
+    ASSERT_TRUE(cluster.does_manual_require_confirmation()) << cluster.describe_members();
+    ASSERT_THAT(cluster.describe_members(), HasSubstr("confirm-restart"));
     fmt::print("seed {} needs a confirmation\n", seed);
     ASSERT_EQ(cluster.confirm_action(kNorth1, Request::ACTION_CONFIRM_RESTART), "");
     ASSERT_TRUE(wait_for_voters()) << cluster.describe_members();
@@ -557,7 +555,7 @@ TEST_P(RandomFaultTest, MapNeverForksAndChangesCompleteAfterCrashes) {
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::Range<uint64_t>(0, 80));
 // Each of these has left a change without a quorum.
 INSTANTIATE_TEST_SUITE_P(FailedSeeds, RandomFaultTest,
-                         testing::Values(724, 1502, 1514, 1658, 10100642, 10100790));
+                         testing::Values(724, 1440, 1502, 1514, 1658, 10100642, 10100790));
 
 }  // namespace
 }  // namespace twinstore

@@ -100,8 +100,11 @@ class StepPlanner {
     return controller == 0 || member == members_.end() ? nullptr : &*member;
   }
 
-  // Whether the other members that vote now are a quorum of the remaining ones.
+  // Whether the other members that vote now are a quorum of the remaining ones. An announced removal or a
+  // replacement needs no more.
   [[nodiscard]] bool can_remove(PeerId controller) const {
+    // An interrupted replacement has taken the member that was to remain beside the last one.
+    if (members_.size() <= 2) return false;
     const size_t voting_count = std::ranges::count_if(members_, [&](const ConfiguredMember& member) {
       return member.controller != controller && member.is_acknowledging && is_voting(member.controller);
     });

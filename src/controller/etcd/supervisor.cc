@@ -273,18 +273,23 @@ void EtcdSupervisor::advance_membership(StartEvidence evidence) {
   membership_.advance_membership(evidence, roster_.revision == member_->summary.controllers_revision);
 }
 
-// A leader that has stopped may have committed entries that this member has logged and not applied, and may
-// come back without them. So a member that is to resume needs the end of this one's log. The read blocks, and
-// is repeated only when a controller appears, disappears or restarts.
+// A member that is to resume needs the end of this one's log if the applied index may mislead it: a leader
+// that has stopped may have committed later entries and come back without them, and a stopped member with
+// later entries would take this one for lagging. The read blocks, and is repeated only when a controller
+// appears, disappears or restarts.
 void EtcdSupervisor::update_running_wal(const StartEvidence& evidence) {
-  bool has_stopped_member = false;
-  bool has_leader = false;
+  uint64_t stopped_log_index = 0;
+  bool has_quorum = false;
+  bool is_leader_running = false;
   for (const auto& [id, status] : evidence.present) {
-    has_stopped_member |= status.phase() != wire::MEMBER_PHASE_VERIFIED && status.log_index() > 0;
-    has_leader |= status.has_quorum() || (status.phase() == wire::MEMBER_PHASE_VERIFIED &&
-                                          status.member_id() == member_->last_leader_id);
+    const bool is_running = status.phase() == wire::MEMBER_PHASE_VERIFIED;
+    if (!is_running) stopped_log_index = std::max(stopped_log_index, status.log_index());
+    has_quorum |= status.has_quorum();
+    is_leader_running |= is_running && status.member_id() == member_->last_leader_id;
   }
-  const std::string code = has_stopped_member && !has_leader ? make_evidence_code(evidence) : "";
+  const bool is_needed =
+      !has_quorum && stopped_log_index > (is_leader_running ? member_->status.applied_index : 0);
+  const std::string code = is_needed ? make_evidence_code(evidence) : "";
   if (std::exchange(member_->wal_evidence_code, code) == code) return;
   member_->wal = code.empty() ? EtcdWalSummary() : host_.read_wal(directory_->get_etcd_path());
 }
