@@ -12,6 +12,11 @@ Model-written. Found by a model-written tester of 0.3.0.
 Taking the pressure of the node alone would not help when all nodes have a surplus of searches. Always starting one request at a time still refused 16 of 62: the flooded node is a member of every volume, so an upload took 0.4 to 2 s whatever the concurrency.
 These windows therefore always have room for one request, or for 5 MiB.
 
+**Slow uploads.** About a tenth were still refused or late. The flooded node acknowledges a fragment only after a turn of its loop, and the sender's window took every delay over 25 ms for a queue on the link, and shrank toward 32 KiB.
+An acknowledgement now carries the loop's queueing delay, which `TransferWindow` discounts unless the heartbeats are late too. The window's size was not logged: the evidence is the code, `TransferWindowTest.BusyEventLoopIsNoQueue`, and the script's results.
+Before, 5 of 59 and 4 of 48 uploads failed, with a p99 of 1.4 and 1.9 s. Afterwards none of 168 failed in three runs, with a p99 of 0.8 s, on a machine that was also less loaded.
+The median stays near 0.5 s. The likely cause is that a loop reads 256 KiB of a bulk lane in each turn, and an upload waits for every member.
+
 **Cost.** In an overload, each node runs that much of large counter reads, and of commits, beside the small ones.
 
 **Remains.** A flood with ordinary timeouts still pauses batch work and backups in the whole cluster, because other offices' counters do wait at that node. One office cannot be discounted, since a registry may use one token for all.

@@ -194,6 +194,12 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
       return map_follower_.handle_request(sender, message.map_request());
     case wire::PeerMessage::kAdminReply:
       return admin_forwarder_.handle_reply(sender, *message.mutable_admin_reply());
+    case wire::PeerMessage::kMessageFragment:
+      if (auto joined = context_.fragments.add_fragment(sender, *message.mutable_message_fragment()))
+        handle_message(sender, *joined);
+      return;
+    case wire::PeerMessage::kMessageFragmentAck:
+      return context_.link.handle_ack(message.message_fragment_ack());
     case wire::PeerMessage::kReadReply:
       return reads_.handle_reply(*message.mutable_read_reply());
     case wire::PeerMessage::kCopyReadReply:
@@ -242,6 +248,7 @@ void Node::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
   const auto round_trip_time = is_echo ? std::optional(leases_.get_round_trip_time(sender)) : std::nullopt;
   if (get_map().get_revision() != 0) clock_.add_peer_clock(sender, heartbeat, round_trip_time);
   pacer_.handle_heartbeat(sender, heartbeat, round_trip_time);
+  context_.link.handle_heartbeat(sender, heartbeat);
   link_delay_.handle_heartbeat(sender, round_trip_time);
   if (heartbeat.is_link_delayed()) leases_.excuse_link_delay();
   map_follower_.observe_revision(sender, heartbeat.map_revision());
@@ -275,6 +282,8 @@ void Node::tick() {
   const Time now = runtime_.now();
   pauses_.record_progress(now);
   context_.in_flight.tick();
+  context_.link.tick();
+  context_.fragments.tick();
   context_.values.tick();
   if (disks_.tick(volumes_)) send_report();
   volumes_.tick();
@@ -320,6 +329,7 @@ void Node::send_heartbeats() {
   *heartbeat.mutable_load() = load_.get_own_load();
   disks_.fill_heartbeat(heartbeat);
   space_guard_.handle_heartbeat(options_.id, heartbeat);
+  heartbeat.set_accepts_fragments(true);
   pacer_.fill_heartbeat(heartbeat);
   scrubber_.fill_heartbeat(heartbeat);
   heartbeat.set_is_link_delayed(link_delay_.detect_delay());

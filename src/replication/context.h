@@ -8,6 +8,8 @@
 #include "common/transport.h"
 #include "replication/in_flight_messages.h"
 #include "replication/lease_table.h"
+#include "replication/link_scheduler.h"
+#include "replication/message_assembler.h"
 #include "replication/pacing/resync_pacer.h"
 #include "replication/read_backlog.h"
 #include "replication/value_cache.h"
@@ -29,6 +31,8 @@ struct NodeContext {
   CommitLimits commit_limits{};
   MemoryBudget memory{};
   mutable InFlightMessages in_flight{runtime, transport};
+  mutable LinkScheduler link{node, runtime, transport, map, leases, in_flight};
+  mutable MessageAssembler fragments{runtime, transport};
   mutable ValueCache values{runtime, map};
   mutable MessageCache messages{};
 
@@ -49,7 +53,7 @@ struct NodeContext {
     return asked != nullptr && asked->state() == wire::DISK_STATE_UP &&
            map.are_in_different_sites(node, map.get_disk(next_disk).node()) &&
            leases.get_unreachable_duration(asked->node()) == 0ns &&
-           transport.is_receiving_message(asked->node(), lane);
+           (transport.is_receiving_message(asked->node(), lane) || fragments.is_receiving(asked->node()));
   }
 
   // To every node, this one included.

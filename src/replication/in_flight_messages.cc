@@ -21,7 +21,11 @@ bool is_owner_read_reply(wire::PeerMessage::KindCase kind) {
 
 bool InFlightMessages::contains(const Id& id) {
   index_recent_entries();
-  return entries_.contains(id);
+  return entries_.contains(id) || held_ids_.contains(id);
+}
+
+void InFlightMessages::release_ids(std::span<const Id> ids) {
+  for (const Id& id : ids) held_ids_.erase(held_ids_.find(id));
 }
 
 void InFlightMessages::index_recent_entries() {
@@ -39,14 +43,16 @@ void InFlightMessages::send_message(PeerId receiver, std::span<const Id> ids, La
   const uint64_t start_offset = transport_.get_accepted_bytes(receiver, lane);
   transport_.send(receiver, lane, message);
   const size_t queued_bytes = transport_.get_queued_bytes(receiver, lane);
-  const bool is_large = queued_bytes > backlog_bytes + MemoryBudget::kSmallBytes;
+  const bool is_large = queued_bytes > backlog_bytes + MemoryBudget::kSmallBytes ||
+                        message.message_fragment().total_bytes() > MemoryBudget::kSmallBytes;
   if (!is_large && entries_.size() + recent_entries_.size() >= kMaxEntryCount) return;
   const bool is_backlogged = queued_bytes > MemoryBudget::kSmallBytes;
   const uint64_t end_offset = transport_.get_accepted_bytes(receiver, lane);
   if (transport_.get_unacknowledged_bytes(receiver, lane) == 0) return;
   for (const Id& id : ids) {
     const bool is_read_reply = is_owner_read_reply(id.kind);
-    if (!is_backlogged && !is_read_reply && end_offset - start_offset < kMinTrackedBytes) continue;
+    if (!is_large && !is_backlogged && !is_read_reply && end_offset - start_offset < kMinTrackedBytes)
+      continue;
     recent_entries_.emplace_back(
         id, Entry{.lane = lane,
                   .end_offset = end_offset,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -30,11 +31,14 @@ class InFlightMessages {
   void send_once(const Id& id, Lane lane, wire::PeerMessage&& message) {
     send_once(id, lane, std::as_const(message));
   }
-  // Sends one message that answers all of `ids`.
+  // Sends one message that answers all of `ids`. It may be the last fragment of a large one.
   void send_message(PeerId receiver, std::span<const Id> ids, Lane lane, const wire::PeerMessage& message);
   void send_message(PeerId receiver, std::span<const Id> ids, Lane lane, wire::PeerMessage&& message) {
     send_message(receiver, ids, lane, std::as_const(message));
   }
+  // For a message that waits outside the transport.
+  void hold_ids(std::span<const Id> ids) { held_ids_.insert(ids.begin(), ids.end()); }
+  void release_ids(std::span<const Id> ids);
   void tick();
 
  private:
@@ -54,6 +58,7 @@ class InFlightMessages {
   Runtime& runtime_;
   Transport& transport_;
   std::map<Id, Entry> entries_;
+  std::multiset<Id> held_ids_;
   // Most end by the next tick, before any repetition asks for them.
   std::vector<std::pair<Id, Entry>> recent_entries_;
 };

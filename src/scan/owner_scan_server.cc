@@ -187,7 +187,16 @@ void OwnerScanServer::send_reply(Round& round) {
   wire::PeerMessage message;
   message.set_required_revision(context_.map.get_splits().get_revision());
   *message.mutable_owner_scan_reply() = std::move(round.reply);
-  context_.in_flight.send_message(round.sender, ids, lane, std::move(message));
+  LinkScheduler::Route route{round.sender, lane, round.caller_priority};
+  // A scan that has begun is finished.
+  if (is_read && round.request.instance() == 0 && !context_.link.has_room(route, message)) {
+    TWINSTORE_PROBE("scan.refuse_for_link_backlog");
+    message.mutable_owner_scan_reply()->clear_reads();
+    message.mutable_owner_scan_reply()->set_is_busy(true);
+    route.lane = Lane::kData;
+    ids.clear();
+  }
+  context_.link.send_message(route, ids, message);
 }
 
 }  // namespace twinstore

@@ -99,7 +99,7 @@ void SnapshotReader::send_call(Call& call) {
 
 void SnapshotReader::handle_owner_reply(wire::OwnerScanReply& reply) {
   if (status_ && reply.is_busy() && owner_instance_ == 0)
-    status_ = make_scan_busy_error("the volume's owner has too many scan reads queued");
+    status_ = make_scan_busy_error("the volume's owner has too many scan reads or replies queued");
   for (wire::ScanReadReply& read_reply : *reply.mutable_reads()) apply_reply(read_reply);
   send_owner_reads();
 }

@@ -216,8 +216,9 @@ void SnapshotSender::send_page(PendingPage& pending) {
   wire::PeerMessage message = make_transfer_message(replica_, transfer.source_disk(), transfer.snapshot_id());
   pending.page.set_call_id(transfer.request().call_id());
   *message.mutable_snapshot_transfer()->mutable_page() = std::move(pending.page);
-  node_.in_flight.send_once(make_page_id(node_.map, transfer), choose_bulk_lane(kWorkClass),
-                            std::move(message));
+  const InFlightMessages::Id id = make_page_id(node_.map, transfer);
+  if (node_.in_flight.contains(id)) return;
+  node_.link.send_message({id.receiver, choose_bulk_lane(kWorkClass), kWorkClass}, {&id, 1}, message);
 }
 
 }  // namespace twinstore

@@ -1,6 +1,9 @@
 #include "transaction/read_coordinator.h"
 
+#include <xxhash.h>
+
 #include "common/keys.h"
+#include "common/request_trace.h"
 #include "transaction/record_cell.h"
 
 namespace twinstore {
@@ -28,6 +31,8 @@ void update_conflicts(wire::StoredOutcome& outcome, v1::GetResponse& current) {
 void ReadCoordinator::get(RequestContext request, v1::GetRequest keys, Completion<v1::GetResponse> done) {
   if (keys.keys().empty()) return done(v1::GetResponse());
   PendingRead read{.request = request};
+  if (request.trace != nullptr)
+    read.office_hash = XXH32(request.trace->office.data(), request.trace->office.size(), 0);
   for (std::string& key : *keys.mutable_keys()) {
     add_to_part(read, context_.map.find_key_volume(key), read.response.records_size()).may_use_copy =
         keys.nearest_copy();
@@ -168,7 +173,12 @@ void ReadCoordinator::handle_copy_reply(uint64_t id, VolumeId volume,
   handle_reply(reply);
 }
 
-void ReadCoordinator::send_part(uint64_t id, const PendingRead& read, VolumeId volume, Part& part) {
+void ReadCoordinator::send_part(uint64_t id, PendingRead& read, VolumeId volume, Part& part) {
+  const NodeId owner = context_.map.find_owner_node(volume);
+  const InFlightMessages::Id message_id{owner, wire::PeerMessage::kRead, volume, id};
+  if (part.is_sent && !part.call.has_owner_changed(context_, volume) &&
+      context_.in_flight.contains(message_id))
+    return;
   wire::PeerMessage& message = context_.reset_message(wire::PeerMessage::kRead);
   wire::Read& request = *message.mutable_read();
   request.set_volume(volume);
@@ -180,7 +190,16 @@ void ReadCoordinator::send_part(uint64_t id, const PendingRead& read, VolumeId v
   request.set_timeout_ms(
       std::max<int64_t>(0, (read.request.deadline - context_.runtime.get_task_time()) / 1ms));
   for (const int index : part.indexes) request.add_keys(read.response.records(index).key());
-  part.call.send(context_, volume, message);
+  // Shares matter only while the owner has a queue for this node.
+  if (context_.fragments.is_receiving(owner)) request.set_office_hash(read.office_hash);
+  if (!context_.link.is_paced(owner, message)) return part.call.send(context_, volume, message);
+  const LinkScheduler::Route route{owner, Lane::kData, read.request.priority, read.office_hash,
+                                   read.request.deadline};
+  read.is_link_busy = read.is_link_busy || !context_.link.has_room(route, message);
+  if (read.is_link_busy) return;
+  message.set_required_revision(context_.map.get_volume(volume).config().revision());
+  context_.link.send_message(route, {&message_id, 1}, message);
+  part.call.record_send(context_, volume);
 }
 
 void ReadCoordinator::handle_reply(wire::ReadReply& reply) {
@@ -202,6 +221,8 @@ void ReadCoordinator::handle_reply(wire::ReadReply& reply) {
         "keys: the records exceed the limit of {} bytes per reply; read fewer keys", kMaxRequestBytes));
   } else if (!reply.damaged_key().empty()) {
     reads_.extract(entry).mapped().done(make_damaged_value_error(reply.damaged_key()));
+  } else if (reply.is_link_busy()) {
+    reads_.extract(entry).mapped().done(tl::unexpected(LinkScheduler::make_refusal()));
   } else if (reply.is_disk_busy()) {
     reads_.extract(entry).mapped().done(tl::unexpected(ReadBacklog::make_refusal(reply.volume())));
   } else if (reply.is_busy() || !read.memory.try_resize(read.bytes)) {
@@ -216,6 +237,7 @@ void ReadCoordinator::handle_reply(wire::ReadReply& reply) {
 }
 
 Result<> ReadCoordinator::check_progress(const PendingRead& read, Time now) const {
+  if (read.is_link_busy) return tl::unexpected(LinkScheduler::make_refusal());
   for (const auto& [volume, part] : read.parts) {
     if (Result<> available = check_volume_available(context_, volume, false); !available) return available;
   }

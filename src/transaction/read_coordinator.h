@@ -57,9 +57,13 @@ class ReadCoordinator {
 
   struct PendingRead {
     RequestContext request;
+    // As in wire::Read.
+    uint32_t office_hash = 0;
     v1::GetResponse response;
     std::map<VolumeId, Part> parts;
     size_t bytes = 0;
+    // A part was not sent, and the next tick fails the read.
+    bool is_link_busy = false;
     MemoryBudget::Reservation memory;
     Completion<v1::GetResponse> done;
   };
@@ -75,7 +79,7 @@ class ReadCoordinator {
   void send_parts(uint64_t id, PendingRead& read, Time now);
   bool try_ask_copy(uint64_t id, const PendingRead& read, VolumeId volume, const Part& part);
   void handle_copy_reply(uint64_t id, VolumeId volume, std::optional<wire::CopyReadReply> copy_reply);
-  void send_part(uint64_t id, const PendingRead& read, VolumeId volume, Part& part);
+  void send_part(uint64_t id, PendingRead& read, VolumeId volume, Part& part);
   [[nodiscard]] Result<> check_progress(const PendingRead& read, Time now) const;
 
   const NodeContext& context_;

@@ -54,7 +54,10 @@ bool ReadServer::try_answer_at_once(NodeId sender, const wire::Read& read) {
   reply.set_volume(owner_.volume);
   reply.set_read_id(read.read_id());
   const InFlightMessages::Id reply_id = make_reply_id({sender, read.read_id()});
-  owner_.node.in_flight.send_message(sender, {&reply_id, 1}, Lane::kData, message);
+  const LinkScheduler::Route route{sender, Lane::kData, WorkClass::kCounter, read.office_hash(),
+                                   owner_.node.runtime.get_task_time() + read.timeout_ms() * 1ms};
+  if (!owner_.node.link.has_room(route, message)) return false;
+  owner_.node.link.send_message(route, {&reply_id, 1}, message);
   return true;
 }
 
@@ -185,19 +188,26 @@ bool ReadServer::try_reply(PendingRead& read) {
   }
   const NodeId coordinator = read.id.first;
   read.message.set_work_class(read.request.priority());
-  Lane lane = choose_reply_lane(owner_.node, coordinator, static_cast<WorkClass>(read.request.priority()),
-                                read.bytes);
-  if (is_bulk_lane(lane) && owner_.node.transport.get_queued_bytes(coordinator, lane) > kMaxQueuedBulkBytes)
+  const auto priority = static_cast<WorkClass>(read.request.priority());
+  LinkScheduler::Route route{coordinator, choose_reply_lane(owner_.node, coordinator, priority, read.bytes),
+                             priority, read.request.office_hash(), read.expiry};
+  if (is_bulk_lane(route.lane) &&
+      owner_.node.transport.get_queued_bytes(coordinator, route.lane) > kMaxQueuedBulkBytes)
     read.is_refused = true;
+  if (!read.is_refused && !owner_.node.link.has_room(route, read.message)) {
+    TWINSTORE_PROBE("read.refuse_for_link_backlog");
+    read.is_refused = true;
+    reply.set_is_link_busy(true);
+  }
   if (read.bytes > kMaxRequestBytes || read.is_refused || read.is_disk_busy) {
-    lane = Lane::kData;
+    route.lane = Lane::kData;
     reply.clear_records();
     reply.set_is_too_large(read.bytes > kMaxRequestBytes);
     reply.set_is_busy(read.is_refused);
     reply.set_is_disk_busy(read.is_disk_busy);
   }
   const InFlightMessages::Id reply_id = make_reply_id(read.id);
-  owner_.node.in_flight.send_message(coordinator, {&reply_id, 1}, lane, read.message);
+  owner_.node.link.send_message(route, {&reply_id, 1}, read.message);
   return true;
 }
 

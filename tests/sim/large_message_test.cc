@@ -14,6 +14,14 @@ class LargeMessageTest : public CommitLogTest {
     });
   }
 
+  // Replies that exceed the window cross the link in fragments, of which this counts the first ones.
+  std::shared_ptr<const int> count_paced_messages() {
+    return count_messages([](const Message& message) {
+      return message.message_fragment().total_bytes() >= kLargeBytes &&
+             message.message_fragment().offset() == 0;
+    });
+  }
+
   // Keeps the messages of `kind` in their senders' queues until 2.5 s after the first large one. Returns the
   // number of large ones.
   int count_queued_copies(Message::KindCase kind, const Task& start_request) {
@@ -200,7 +208,7 @@ TEST_F(SlowLinkReadTest, ScanAsksNoSecondRemoteCopyWhileAReplyArrives) {
   put_large_value();
   for (const NodeId node : get_cluster().list_nodes(kSouth)) get_cluster().get_disk(node).fail();
   run_for(5s);
-  const auto count = count_large_messages(Message::kScanReadReply);
+  const auto count = count_paced_messages();
   start_scan(get_cluster().list_nodes(kSouth).front(), true);
   run_for(10s);
   EXPECT_EQ(scanned_count_, 1);
@@ -219,7 +227,7 @@ TEST_F(SlowLinkReadTest, FeedAsksNoSecondRemoteCopyWhileAReplyArrives) {
   };
   request.set_token(read_page().next_token());
   put_large_value();
-  const auto count = count_large_messages(Message::kChangeReadReply);
+  const auto count = count_paced_messages();
   int change_count = 0;
   for (int index = 0; index < 5; ++index) {
     const v1::ReadChangesResponse page = read_page();
@@ -268,13 +276,15 @@ TEST_F(LargeMessageTest, LargeReadsOfCountersDoNotWaitBehindABatchReply) {
   Client& client = get_scenario().add_client({coordinator}).get_client();
   v1::GetRequest request;
   request.add_keys(kKey);
+  const auto is_batch_reply = [batch_id =
+                                   std::make_shared<std::optional<uint64_t>>()](const Message& message) {
+    if (!message.has_message_fragment()) return false;
+    if (!*batch_id) *batch_id = message.message_fragment().message_id();
+    return *batch_id == message.message_fragment().message_id();
+  };
   get_network().add_fault(
-      {.sources = {get_owner()},
-       .targets = {coordinator},
-       .selector =
-           [](const Message& message) { return message.has_read_reply() && message.work_class() != 0; },
-       .extra_latency = 10s});
-  const auto reply_count = count_large_messages(Message::kReadReply);
+      {.sources = {get_owner()}, .targets = {coordinator}, .selector = is_batch_reply, .extra_latency = 10s});
+  const auto reply_count = count_paced_messages();
   client.get(request, {.priority = WorkClass::kBatch, .timeout = 20s}, [](const auto&) {});
   ASSERT_TRUE(wait_until([&] { return *reply_count == 1; }));
   start_scan(coordinator);

@@ -30,7 +30,9 @@ class ResendTest : public ScenarioTest {
   int count_read_replies(const std::function<FaultId()>& add_fault) {
     start_cluster(1);
     EXPECT_TRUE(put_text(std::string(300'000, 'x')));
-    const auto reply_count = count_messages([](const Message& message) { return message.has_read_reply(); });
+    const auto reply_count = count_messages([](const Message& message) {
+      return message.has_message_fragment() && message.message_fragment().offset() == 0;
+    });
     const FaultId fault = add_fault();
     bool has_succeeded = false;
     get_scenario().add_client({get_south_member()}).get({kKey}, {.timeout = 5s}, [&](const auto& result) {
@@ -65,11 +67,11 @@ TEST_F(ResendTest, LostVoteIsRepeatedWithoutResend) {
 }
 
 TEST_F(ResendTest, QueuedReadReplyIsNotRepeated) {
-  EXPECT_EQ(count_read_replies([&] { return hold_messages(Message::kReadReply); }), 1);
+  EXPECT_EQ(count_read_replies([&] { return hold_messages(Message::kMessageFragment); }), 1);
 }
 
 TEST_F(ResendTest, LostReadReplyIsRepeated) {
-  EXPECT_GT(count_read_replies([&] { return drop_messages(Message::kReadReply); }), 1);
+  EXPECT_GT(count_read_replies([&] { return drop_messages(Message::kMessageFragment); }), 1);
 }
 
 TEST_F(ResendTest, LostLockIsResent) {

@@ -16,8 +16,10 @@ void send_scan_reply(const NodeContext& context, NodeId sender, const wire::Scan
   reply.set_call_id(read.call_id());
   wire::PeerMessage message;
   *message.mutable_scan_read_reply() = std::move(reply);
-  context.in_flight.send_once(make_reply_id(sender, read),
-                              choose_bulk_lane(static_cast<WorkClass>(read.priority())), std::move(message));
+  const InFlightMessages::Id id = make_reply_id(sender, read);
+  if (context.in_flight.contains(id)) return;
+  const auto priority = static_cast<WorkClass>(read.priority());
+  context.link.send_message({sender, choose_bulk_lane(priority), priority}, {&id, 1}, message);
 }
 
 }  // namespace

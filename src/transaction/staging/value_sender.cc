@@ -7,14 +7,6 @@
 namespace twinstore {
 namespace {
 
-constexpr size_t kMinFragmentBytes = size_t{16} << 10;
-constexpr size_t kMaxFragmentBytes = size_t{256} << 10;
-constexpr size_t kMinWindowBytes = 2 * kMinFragmentBytes;
-constexpr size_t kInitialWindowBytes = kMaxFragmentBytes;
-// Fills 10 Gb/s at a round trip of 13 ms.
-constexpr size_t kMaxWindowBytes = size_t{16} << 20;
-// The window doubles in each round trip below this queueing delay, and halves in each above it.
-constexpr Duration kTargetDelay = 25ms;
 constexpr Duration kMinTimeout = 1s;
 constexpr int kTimeoutRoundTrips = 4;
 constexpr int kPriorityShift = 56;
@@ -61,7 +53,7 @@ void ValueSender::send_value(const Value& value, VolumeId volume, WorkClass prio
 }
 
 void ValueSender::send_fragments() {
-  if (context_.runtime.now() >= window_expiry_) window_bytes_ = kInitialWindowBytes;
+  window_.start_sending(context_.runtime.now());
   std::erase_if(transfers_, [](const auto& entry) { return entry.second.expired(); });
   size_t link_bytes = 0;
   for (const auto& [id, pointer] : transfers_) {
@@ -70,15 +62,15 @@ void ValueSender::send_fragments() {
   }
   for (const auto& [id, pointer] : transfers_) {
     Transfer& transfer = *pointer.lock();
-    while (!transfer.is_sent() && !transfer.crosses_link_) send_fragment(transfer, kMaxFragmentBytes);
-    while (!transfer.is_sent() && link_bytes < window_bytes_) {
+    while (!transfer.is_sent() && !transfer.crosses_link_)
+      send_fragment(transfer, TransferWindow::kMaxFragmentBytes);
+    while (!transfer.is_sent() && link_bytes < window_.get_bytes()) {
       const size_t offset = transfer.sent_bytes_;
-      send_fragment(transfer, std::clamp(window_bytes_ / 2, kMinFragmentBytes, kMaxFragmentBytes));
+      send_fragment(transfer, window_.get_fragment_bytes());
       link_bytes += transfer.sent_bytes_ - offset;
     }
   }
-  is_window_full_ = link_bytes >= window_bytes_;
-  if (link_bytes != 0) window_expiry_ = context_.runtime.now() + kMinTimeout;
+  window_.finish_sending(link_bytes, context_.runtime.now());
 }
 
 void ValueSender::send_fragment(Transfer& transfer, size_t max_bytes) {
@@ -112,6 +104,7 @@ void ValueSender::handle_fragment(wire::PeerMessage& message) const {
   ack.set_transfer_id(fragment.transfer_id());
   ack.set_send_time(fragment.send_time());
   ack.set_received_bytes(context_.values.add_fragment(fragment));
+  ack.set_loop_delay_us(context_.runtime.get_load().queueing_delay / 1us);
   context_.transport.send(fragment.origin(), Lane::kData, reply);
 }
 
@@ -126,8 +119,13 @@ void ValueSender::handle_ack(NodeId sender, const wire::ValueAck& ack) {
   const size_t min_received_bytes = transfer->get_min_received_bytes();
   // It falls if the recipient has restarted.
   recipient->second = std::min<size_t>(ack.received_bytes(), transfer->bytes_->size());
-  if (transfer->crosses_link_ && transfer->get_unacknowledged_bytes() < unacknowledged_bytes)
-    adjust_window(now - Time(ack.send_time()), unacknowledged_bytes - transfer->get_unacknowledged_bytes());
+  if (transfer->crosses_link_ && transfer->get_unacknowledged_bytes() < unacknowledged_bytes) {
+    window_.handle_ack({.bytes = unacknowledged_bytes - transfer->get_unacknowledged_bytes(),
+                        .round_trip = now - Time(ack.send_time()),
+                        .loop_delay = ack.loop_delay_us() * 1us + context_.runtime.get_load().queueing_delay,
+                        .heartbeat_round_trip = context_.leases.get_round_trip_time(sender)},
+                       now);
+  }
   if (transfer->get_min_received_bytes() > min_received_bytes) {
     transfer->progress_time_ = now;
     // The recipients may have more from an earlier transfer.
@@ -137,23 +135,14 @@ void ValueSender::handle_ack(NodeId sender, const wire::ValueAck& ack) {
   if (transfer->crosses_link_) send_fragments();
 }
 
-void ValueSender::adjust_window(Duration round_trip, size_t acknowledged_bytes) {
-  last_round_trip_ = round_trip;
-  if (min_round_trip_.add_sample(round_trip, context_.runtime.now()) > kTargetDelay) {
-    window_bytes_ =
-        std::max(kMinWindowBytes, window_bytes_ - std::min(window_bytes_, acknowledged_bytes) / 2);
-  } else if (is_window_full_) {
-    window_bytes_ = std::min(kMaxWindowBytes, window_bytes_ + acknowledged_bytes);
-  }
-}
-
 void ValueSender::tick() {
   if (transfers_.empty()) return;
   const Time now = context_.runtime.now();
   for (const auto& [id, pointer] : transfers_) {
     const std::shared_ptr<Transfer> transfer = pointer.lock();
     if (!transfer || transfer->get_min_received_bytes() >= transfer->sent_bytes_ ||
-        now - transfer->progress_time_ < std::max(kMinTimeout, kTimeoutRoundTrips * last_round_trip_))
+        now - transfer->progress_time_ <
+            std::max(kMinTimeout, kTimeoutRoundTrips * window_.get_last_round_trip()))
       continue;
     TWINSTORE_PROBE("values.transfer_timeout");
     // A member that lacks the value gets it from the owner, with the entry.

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "common/rolling_minimum.h"
 #include "replication/context.h"
+#include "replication/pacing/transfer_window.h"
 
 namespace twinstore {
 
@@ -62,20 +62,13 @@ class ValueSender {
 
   void send_fragments();
   void send_fragment(Transfer& transfer, size_t max_bytes);
-  void adjust_window(Duration round_trip, size_t acknowledged_bytes);
   void report_progress(const Transfer& transfer);
 
   const NodeContext& context_;
   // By transfer id, which orders them by priority and then by age.
   std::map<uint64_t, std::weak_ptr<Transfer>> transfers_;
   uint64_t next_sequence_;
-  // For the unacknowledged bytes on the link.
-  size_t window_bytes_ = 0;
-  bool is_window_full_ = false;
-  // An idle window starts again.
-  Time window_expiry_ = Time::min();
-  RollingMinimum min_round_trip_;
-  Duration last_round_trip_{};
+  TransferWindow window_;
   Lifetime lifetime_;
 };
 
