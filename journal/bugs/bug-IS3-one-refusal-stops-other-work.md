@@ -19,6 +19,6 @@ The median stays near 0.5 s. The likely cause is that a loop reads 256 KiB of a 
 
 **Cost.** In an overload, each node runs that much of large counter reads, and of commits, beside the small ones.
 
-**Remains.** A flood with ordinary timeouts still pauses batch work and backups in the whole cluster, because other offices' counters do wait at that node. One office cannot be discounted, since a registry may use one token for all.
+**Remains, as IS7.** A flood with ordinary timeouts still pauses batch work and backups in the whole cluster, because other offices' counters do wait at that node. One office cannot be discounted, since a registry may use one token for all.
 
 **Tests.** `AdmissionTest.SearchThatMissesAShortTimeoutPausesNothing` and `FloodOfOneNodeRefusesNoLargeCounterRequestOfAnother`.

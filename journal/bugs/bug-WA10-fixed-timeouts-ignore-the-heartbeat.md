@@ -21,7 +21,9 @@ All duration constants of the nodes and controllers were listed, and those near 
 
 The effects after the first row are from reading. Tests of a slow scan and of a restarted node passed without the change, and were dropped.
 
-**Left.** In `node.cc`, `kMapPropagationTimeout` is still a fixed 2 s, and disk usage and map outlines are sent with every 20th report, so up to 67 s apart. Both are from reading.
+The wait for a new token's map now covers the heartbeats too, and disk usage and map outlines are sent each second instead of with every 20th report. Both were found by reading, and have no test.
+
+The reproduction's `controller move` is now refused with one witness ([QU1](bug-QU1-commands-lose-the-quorum.md)), so it needs `site pin-quorum` first.
 
 **Cost.** A standby controller wakes ten times a second whatever the interval. Status is degraded while a controller's connection is being replaced.
 

@@ -8,9 +8,8 @@
 namespace twinstore {
 namespace {
 
-// In reports.
-constexpr uint64_t kRepairReportPeriod = 20;
-constexpr uint64_t kOutlineSendPeriod = 20;
+// The large parts of a report, and an unmerged map outline, are sent this often.
+constexpr Duration kLargeReportInterval = 1s;
 // All members of a commit log may be down.
 constexpr Duration kMapPropagationTimeout = 2s;
 
@@ -115,7 +114,8 @@ void Node::confirm_map(RequestContext context, Completion<> done) {
 }
 
 void Node::wait_for_map_propagation(RequestContext context, Revision revision, Completion<> done) {
-  context.deadline = std::min(context.deadline, runtime_.now() + kMapPropagationTimeout);
+  context.deadline =
+      std::min(context.deadline, runtime_.now() + timing_.cover_heartbeats(kMapPropagationTimeout));
   wait_for_map_confirmation(
       context, [this, revision] { return leases_.has_revision_reached_logs(revision); }, std::move(done));
 }
@@ -281,6 +281,7 @@ void Node::handle_map_update(const wire::MapUpdate& update) {
 void Node::tick() {
   const Time now = runtime_.now();
   pauses_.record_progress(now);
+  if (now < tick_resume_time_) return;
   context_.in_flight.tick();
   context_.link.tick();
   context_.fragments.tick();
@@ -294,6 +295,9 @@ void Node::tick() {
   reads_.tick();
   commits_.tick(now);
   stager_.tick();
+  // Timers precede requests, which would starve if each tick were due at the end of the previous one.
+  const Time end_time = runtime_.now();
+  tick_resume_time_ = end_time + std::min(end_time - now, kTickInterval);
 }
 
 void Node::schedule_deadline_tick(const RequestContext& request) {
@@ -381,7 +385,8 @@ void Node::send_report() {
   wire::PeerMessage message;
   wire::NodeReport& report = *message.mutable_node_report() = make_report();
   report.set_sequence(++report_sequence_);
-  if (report_sequence_ % kRepairReportPeriod == 1) {
+  const uint64_t period = std::max<int64_t>(1, kLargeReportInterval / timing_.heartbeat_interval);
+  if ((report_sequence_ - 1) % period == 0) {
     *report.mutable_repairs() = pacer_.get_scheduler().make_report();
     disks_.add_usage(report);
   }
@@ -389,7 +394,7 @@ void Node::send_report() {
   if (const wire::MapUpdate* outline = map_follower_.find_unmerged_outline()) {
     // An inventory would end the volumes' wait before the map has the disks that only the outline names.
     for (wire::DiskReport& disk : *report.mutable_disks()) disk.clear_inventory();
-    if (report_sequence_ % kOutlineSendPeriod == 0) {
+    if (report_sequence_ % period == 0) {
       wire::PeerMessage offer;
       *offer.mutable_map_update() = *outline;
       for (const PeerId controller : controllers) transport_.send(controller, Lane::kData, offer);

@@ -145,6 +145,8 @@ class Node final : public PeerHandler, private RecordBackend {
   // Messages that need a later map revision.
   MessageQueue early_messages_;
   uint64_t report_sequence_ = 0;
+  // After a long tick, the next ones are skipped until then.
+  Time tick_resume_time_{};
   // The interval of the timers that `heartbeat_lifetime_` binds.
   Duration heartbeat_interval_{};
   Lifetime heartbeat_lifetime_;
