@@ -19,6 +19,8 @@ std::string make_command_id(const v1::Restore& description, Timestamp moment, co
                                  description.prefix(), description.start_key(), description.end_key());
   if (!arguments.job_name.empty() || !arguments.target_keyspace.empty())
     text += fmt::format(" {:?} {:?}", arguments.job_name, arguments.target_keyspace);
+  // One moment has the same records in every backup of a cluster, but each backup has its own newest moment.
+  if (moment == kDefaultMoment) text += fmt::format(" {:?}", arguments.repository_id);
   return fmt::format("{:016x}", XXH64(text.data(), text.size(), 0));
 }
 

@@ -8,11 +8,13 @@
 
 namespace twinstore {
 
-// With the backup and its selected keys, these arguments of a command identify its job.
+// With the backup's cluster, its moment and the selected keys, these arguments of a command identify its job.
 struct JobArguments {
   std::string job_name;
   // Of rename_keyspace(), or empty.
   std::string target_keyspace;
+  // Of the backup's catalog, or empty if it has none. It stands for the moment if the command names none.
+  std::string repository_id;
 };
 
 // In these functions, `description` is that of a RestoreSource before rename_keyspace(), and `restores` are

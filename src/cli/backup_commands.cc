@@ -88,14 +88,19 @@ Result<int> run_create(const BackupArguments& arguments, const ClientArguments& 
 
 // `restores` are the cluster's.
 Result<RestoreSource> open_continuous_source(const BackupArguments& arguments, const Repository& repository,
-                                             const RestoreList& restores) {
+                                             const RestoreList& restores, const JobArguments& job) {
   Result<std::optional<Timestamp>> version = arguments.version;
   if (!arguments.version) {
     version = describe_selection(repository, arguments.range).and_then([&](const v1::Restore& description) {
-      return find_job_moment(restores, description, arguments.job);
+      return find_job_moment(restores, description, job);
     });
   }
   if (!version) return tl::unexpected(version.error());
+  if (*version && !arguments.version) {
+    fmt::print(stderr,
+               "This run keeps the moment of an unfinished one. To restore the backup's newest moment, "
+               "add a new --job-name\n");
+  }
   Result<RestoreSource> source =
       open_moment_source(repository, *version, arguments.range, arguments.work_directory);
   if (source)
@@ -114,14 +119,16 @@ Result<RestoreSource> open_source(BlockingClient& client, CallOptions options,
   }
   const auto list = fetch_restores(client, options);
   if (!list) return tl::unexpected(list.error());
+  JobArguments job = arguments.job;
+  if (repository) job.repository_id = repository->get_id();
   const bool is_snapshot = !repository || (repository->get_catalog().has_snapshot() && !arguments.version);
   Result<RestoreSource> source = !is_snapshot
-                                     ? open_continuous_source(arguments, *repository, list->restores())
+                                     ? open_continuous_source(arguments, *repository, list->restores(), job)
                                  : repository ? open_snapshot_source(*repository, arguments.range)
                                               : open_backup_source(directory, arguments.range);
   if (!source) return source;
-  source->description.set_job_id(select_job_id(list->restores(), source->description, arguments.job,
-                                               !is_snapshot && !arguments.version));
+  source->description.set_job_id(
+      select_job_id(list->restores(), source->description, job, !is_snapshot && !arguments.version));
   if (arguments.job.target_keyspace.empty()) return source;
   return rename_keyspace(*source, arguments.job.target_keyspace);
 }

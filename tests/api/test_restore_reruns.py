@@ -9,6 +9,15 @@ from twinstore import Put
 
 
 class RestoreRerunTest(BackupTestCase):
+    def interrupt_restore(self, line: str, location: str) -> None:
+        """Kills the restore before it writes keyspace state. The backup at `location` has --partitions 1."""
+        command = f"twinstore backup {line} --key-file key --config {self.config_path}".split()
+        # The partitions are the records and the outcomes of north, south and state.
+        chunk_path = next(self.directory.glob(f"{location}/base-*/0004-00000000"))
+        with block_read(chunk_path) as wait_for_reader, subprocess.Popen(command, cwd=self.directory) as process:
+            wait_for_reader()
+            process.kill()
+
     def test_only_a_command_that_has_reported_its_success_is_repeated(self) -> None:
         key = "south/reported/license"
         self.client.commit([Put(key, "saved")])
@@ -34,12 +43,7 @@ class RestoreRerunTest(BackupTestCase):
         self.wait_for_backup("moment")
         self.stop_follower(follower)
         restore = "restore moment --existing replace"
-        command = f"twinstore backup {restore} --key-file key --config {self.config_path}".split()
-        # The partitions are the records and the outcomes of north, south and state.
-        chunk_path = next(self.directory.glob("moment/base-*/0004-00000000"))
-        with block_read(chunk_path) as wait_for_reader, subprocess.Popen(command, cwd=self.directory) as process:
-            wait_for_reader()
-            process.kill()
+        self.interrupt_restore(restore, "moment")
         self.run_backup(f"{restore} --start state/m --end state/n")
         renewed = self.client.commit([Put("south/moment", "renewed"), Put("state/m", "renewed")])
         self.start_follower("moment --partitions 1")
@@ -52,6 +56,20 @@ class RestoreRerunTest(BackupTestCase):
         values = self.scan_values("south/moment") | self.scan_values("state/")
         self.assertEqual(values, dict.fromkeys(("south/moment", "state/a", "state/m", "state/z"), "latest"))
         self.assertEqual(list(self.directory.glob("moment/restore-*")), [])
+
+    def test_restore_of_another_backup_does_not_take_the_moment_of_an_interrupted_one(self) -> None:
+        key = "state/a"
+        self.client.commit([Put(key, "first")])
+        followers = {}
+        for location in ("outdated", "current"):
+            followers[location] = self.start_follower(f"{location} --name {location} --partitions 1")
+            self.wait_for_backup(location)
+        for location, follower in followers.items():
+            self.wait_for_backup(location, self.client.commit([Put(key, location)]).version)
+            self.stop_follower(follower)
+        self.interrupt_restore("restore outdated --existing replace", "outdated")
+        self.run_backup("restore current --existing replace")
+        self.assertEqual(self.scan_values(key), {key: "current"})
 
 
 if __name__ == "__main__":

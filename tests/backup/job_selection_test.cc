@@ -45,6 +45,16 @@ TEST_F(JobSelectionTest, CommandWithoutMomentDoesNotReplaceAnUnfinishedJobWithOn
   EXPECT_EQ(find_job_moment(restores_, describe_moment(0), {.job_name = "second"}).value(), std::nullopt);
 }
 
+TEST_F(JobSelectionTest, CommandWithoutMomentHasAnotherJobForAnotherBackup) {
+  const JobArguments other_backup{.repository_id = "other"};
+  v1::Restore& restore = begin_job(10, true);
+  EXPECT_EQ(find_job_moment(restores_, describe_moment(0), other_backup).value(), std::nullopt);
+  restore.set_end_version(30);
+  EXPECT_NE(select_id(20, true, other_backup), restore.job_id());
+  // Release 0.3.0 derives this id without the repository.
+  EXPECT_EQ(select_id(20, false, other_backup), select_id(20, false));
+}
+
 TEST_F(JobSelectionTest, CommandStartsANewJobOnlyAfterItsLatestIsClosed) {
   std::set<std::string> ids;
   for (const char* restore_id : {"first", "second", "third"}) {
