@@ -14,9 +14,9 @@ A table's reference has the value's size, checksum and head, so the rest of the 
 
 **Design.**
 
-- A read that fails is repeated from the device. The disk then records the value, and the read waits up to 2 s for the repair. It uses a timeout instead of a vote, because a node of 0.3.0 never answers.
+- A read that fails is repeated from the device. The disk then records the value, and the read waits up to 2 s for the repair. A value is *lost* only once every copy in the map has answered that it lacks it, or was declared lost. Until then requests get `unavailable` ([WA15](../bugs/bug-WA15-data-loss-before-repair.md)). A node of 0.3.0 never answers, so an owner with an overdue repair yields to a copy without one.
 - After that the store returns a *placeholder*: a reference to no file. Conditions, aggregates and scrubs use only the head and the checksum, and work as before. A scan omits the value, so only the page that needs it fails.
-- A rebuild carries the placeholder, so a volume with a lost value regains its redundancy, and the new copy can still be repaired. 0.3.0 rejects such a chunk instead of storing a wrong record.
+- A rebuild carries the placeholder only of a lost value ([LD10](../bugs/bug-LD10-rebuild-spreads-placeholder.md)), so a volume with a lost value regains its redundancy, and the new copy can still be repaired. 0.3.0 rejects such a chunk instead of storing a wrong record.
 - The findings are in memory. The file `verified.tmp` says that there are none; without it, a disk reads all its values at the scrub's priority, without pauses. 0.3.0 deletes `*.tmp` when it opens a disk, so a rollback and a second upgrade verify again, with no new format.
 - An applied log entry with a damaged value is trimmed, with the entries before it. An unapplied one still fails the disk and renews its UUID, because the disk has lost an entry that it acknowledged.
 - Status names disks and no keys, since monitoring tokens see it. The node's log, `inspect` and the failed request name the key.

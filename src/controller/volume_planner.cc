@@ -24,6 +24,18 @@ bool is_reachable(const PlanContext& context, DiskId disk) {
   return context.view.disks[disk].condition >= DiskCondition::kSuspect;
 }
 
+// Whether `disk` may lack a large value of `volume` that another copy has. Reports name no volume.
+bool has_unverified_values(const PlanContext& context, VolumeId volume, DiskId disk) {
+  const wire::DiskReport* report = context.view.disks[disk].report;
+  return !is_commit_log(volume) && report != nullptr && report->has_unverified_values();
+}
+
+// Whether such a value has waited for its repair for longer than a read does.
+bool has_overdue_repair(const PlanContext& context, VolumeId volume, DiskId disk) {
+  return has_unverified_values(context, volume, disk) &&
+         context.view.disks[disk].report->unrepaired_value_count() != 0;
+}
+
 // Whether the syncing member `copy` must stop.
 bool is_out_of_space(const PlanContext& context, const wire::VolumeInfo& volume, const Copy& copy) {
   const DiskView& view = context.view.disks[copy.disk];
@@ -159,6 +171,9 @@ DiskId choose_owner(PlanContext& context, const wire::VolumeInfo& volume, const 
   const auto get_slot = [&](const Copy& copy) { return context.placement.get_slot(copy.disk); };
   const SiteId site = get_owner_site(context, volume.id());
   const auto is_slow = [&](const Copy& copy) { return context.view.disks[copy.disk].is_slow; };
+  const auto lacks_value = [&](const Copy& copy) {
+    return has_overdue_repair(context, volume.id(), copy.disk);
+  };
   // A drained site is about to stop, so it does not relieve a slow node.
   const bool may_change_site = !context.map.get_settings().has_drained_site();
   const Copy& best = *std::ranges::min_element(members, {}, [&](const Copy& copy) {
@@ -166,7 +181,8 @@ DiskId choose_owner(PlanContext& context, const wire::VolumeInfo& volume, const 
     const Epoch staleness = copy.is_in_sync ? 0 : ~copy.last_full_epoch;
     return std::tuple(is_outvoted(volume, copy.disk), !copy.is_in_sync, staleness,
                       is_mismatched(volume, copy.disk), is_suspect, may_change_site && is_slow(copy),
-                      get_slot(copy).site != site, is_slow(copy), get_slot(copy).node != volume.home_node(),
+                      may_change_site && lacks_value(copy), get_slot(copy).site != site, is_slow(copy),
+                      get_slot(copy).node != volume.home_node(),
                       copy.is_leaving || context.map.get_disk(copy.disk).is_draining(),
                       context.placement.get_owner_load(volume.id(), copy.disk));
   });
@@ -182,6 +198,7 @@ DiskId choose_owner(PlanContext& context, const wire::VolumeInfo& volume, const 
   // A slow owner, or one in an impaired site, serves better than one that cannot open.
   if (awaits_any_log(context, volume, context.dead_logs)) return current->disk;
   if (best.disk == current->disk || (is_slow(*current) && !is_slow(best))) return best.disk;
+  if (lacks_value(*current) && !lacks_value(best)) return best.disk;
 
   const SiteId current_site = get_slot(*current).site;
   const bool is_toward_site = current_site != site && get_slot(best).site == site;
@@ -300,7 +317,14 @@ void record_progress(const PlanContext& context, RowEditor& row, const wire::Vol
   }
   if (row.get().stale().empty() || !row.get().history().empty()) return;
   const bool has_target = has_target_copies(context, row.get());
+  const bool may_lack_values = std::ranges::any_of(row.get().config().members(), [&](const auto& member) {
+    return has_unverified_values(context, row.get().id(), member.disk());
+  });
   const auto is_unneeded = [&](const wire::StaleCopy& stale) {
+    if (may_lack_values && stale.last_full_epoch() != 0) {
+      const wire::DiskInfo& disk = context.map.get_disk(stale.disk());
+      if (!is_fenced(disk, disk.uuid())) return false;
+    }
     if (has_target) return !is_needed_by_feeds(context, row.get(), stale);
     // Such a copy may take the space without which the volume never reaches its target.
     return stale.is_out_of_space() ||

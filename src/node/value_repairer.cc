@@ -1,12 +1,14 @@
 #include "node/value_repairer.h"
 
+#include <algorithm>
+
 namespace twinstore {
 namespace {
 
 // For each disk.
-constexpr size_t kMaxFetchCount = 4;
+constexpr size_t kMaxFetchCount = 16;
 // A later reply still repairs the value. Release 0.3.0 sends none.
-constexpr Duration kFetchTimeout = 500ms;
+constexpr Duration kFetchTimeout = 1s;
 // A reply that is dropped beyond this is requested again.
 constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
 constexpr WorkClass kWorkClass = WorkClass::kBatch;
@@ -29,13 +31,14 @@ void ValueRepairer::send_requests(DiskId disk, DiskStore& store) {
     request.set_target_disk(disk);
     request.set_key(value.key);
     request.set_checksum(value.checksum);
-    Fetch& fetch = fetches[value] = {.expiry = now + kFetchTimeout};
+    Fetch& fetch = fetches[value];
+    fetch.expiry = now + kFetchTimeout;
     // Its own disk is asked too: two reads may have failed although the device has the value.
     for (const DiskId source : get_copy_disks(*volume)) {
       const wire::DiskInfo* row = context_.map.find_disk(source);
       if (row == nullptr || context_.leases.get_unreachable_duration(row->node()) > 0ns) continue;
       request.set_source_disk(source);
-      fetch.awaited_disks.insert(source);
+      if (row->state() == wire::DISK_STATE_UP) fetch.awaited_disks.insert(source);
       send_message(row->node(), request);
     }
   }
@@ -59,7 +62,21 @@ void ValueRepairer::handle_message(NodeId sender, wire::ValueRepair repair) {
   const auto fetch = fetches.find(value);
   if (fetch == fetches.end()) return;
   fetch->second.awaited_disks.erase(repair.source_disk());
-  if (has_value || fetch->second.awaited_disks.empty()) fetches.erase(fetch);
+  if (!has_value) {
+    fetch->second.lacking_disks.insert(repair.source_disk());
+    if (is_value_lost(value.volume, fetch->second)) store.mark_value_lost(value);
+    if (!fetch->second.awaited_disks.empty()) return;
+  }
+  fetches.erase(fetch);
+  send_requests(repair.target_disk(), store);
+}
+
+bool ValueRepairer::is_value_lost(VolumeId volume, const Fetch& fetch) const {
+  const wire::VolumeInfo* info = context_.map.find_volume(volume);
+  return info != nullptr && std::ranges::all_of(get_copy_disks(*info), [&](DiskId disk) {
+           const wire::DiskInfo* row = context_.map.find_disk(disk);
+           return fetch.lacking_disks.contains(disk) || row == nullptr || is_fenced(*row, row->uuid());
+         });
 }
 
 void ValueRepairer::send_message(NodeId node, wire::ValueRepair repair) const {

@@ -21,11 +21,15 @@ class ValueRepairer {
 
  private:
   struct Fetch {
+    // The disks whose replies are expected, and those that have replied without the value.
     std::set<DiskId> awaited_disks;
+    std::set<DiskId> lacking_disks;
     Time expiry{};
   };
 
   void send_requests(DiskId disk, DiskStore& store);
+  // Whether each copy of `volume` has replied to `fetch` without the value, or was declared lost.
+  [[nodiscard]] bool is_value_lost(VolumeId volume, const Fetch& fetch) const;
   void send_message(NodeId node, wire::ValueRepair repair) const;
 
   const NodeContext& context_;

@@ -30,6 +30,8 @@ Result<ExportedCells> export_cells(CellDatabase& database, const CellExport& req
   ValueReader reader(database.get_values().get_directory(), request.space);
   ChunkWriter writer(request.compresses, request.max_bytes);
   ExportedCells result;
+  const DamagedValueSet& damage = database.get_values().get_damage();
+  bool has_pending_repair = false;
   for (size_t read_bytes = 0; cursor->is_valid() && read_bytes < request.max_bytes; cursor->advance()) {
     share_cpu();
     const std::string_view key = cursor->get_cell_key();
@@ -54,11 +56,15 @@ Result<ExportedCells> export_cells(CellDatabase& database, const CellExport& req
       continue;
     }
     TWINSTORE_TRY_IO(database.visit_value(reader, key, *reference, [&](std::string_view value) -> Result<> {
+      // The placeholder could replace the only intact value, or make the copy that has it look surplus.
+      if (find_placeholder(value) && !damage.is_value_lost(request.space.volume, std::string(key)))
+        has_pending_repair = true;
       writer.add_large_cell(key, value, reference->extent.checksum);
       return {};
     }));
   }
   TWINSTORE_TRY_IO(database.check_result(cursor->get_status()));
+  if (has_pending_repair) return ExportedCells();
   result.is_last = !cursor->is_valid();
   if (!result.is_last) {
     result.next_key = cursor->get_cell_key();

@@ -5,6 +5,7 @@
 namespace twinstore {
 
 // See DiskStore::export_cells(). `snapshot` is that of `request`. Blocks.
+// The result has no bytes if the chunk needs a damaged value that is not marked as lost.
 Result<ExportedCells> export_cells(CellDatabase& database, const CellExport& request,
                                    const CellSnapshot* snapshot);
 

@@ -6,6 +6,9 @@ namespace twinstore {
 namespace {
 
 constexpr int kConcurrency = 4;
+constexpr Duration kExportRetryDelay = 100ms;
+// ingest_cells() rejects it, also in release 0.3.0.
+constexpr std::string_view kInvalidChunk = "the source awaits the repair of a damaged value";
 
 }  // namespace
 
@@ -24,13 +27,25 @@ WorkQueue& CellTransfers::get_queue(WorkClass work_class) {
 
 void CellTransfers::export_cells(CellExport request, WorkClass work_class,
                                  std::function<void(ExportedCells)> done) {
+  start_export(std::move(request), work_class, executor_.get_runtime().now() + kValueRepairTimeout,
+               std::move(done));
+}
+
+void CellTransfers::start_export(CellExport request, WorkClass work_class, Time deadline,
+                                 std::function<void(ExportedCells)> done) {
   const CellSnapshot* snapshot = cells_.find_handle(request.snapshot.get(), request.space);
+  std::function<void(ExportedCells)> on_chunk = [=, this, done = std::move(done)](ExportedCells chunk) {
+    if (!chunk.bytes.empty()) return done(std::move(chunk));
+    if (executor_.get_runtime().now() >= deadline)
+      return done({.bytes = std::string(kInvalidChunk), .is_last = true});
+    executor_.schedule(kExportRetryDelay, [=, this] { start_export(request, work_class, deadline, done); });
+  };
   executor_.execute(
       get_queue(work_class), work_class,
       [database = database_, request = std::move(request), snapshot] {
         return twinstore::export_cells(*database, request, snapshot);
       },
-      std::move(done));
+      std::move(on_chunk));
 }
 
 void CellTransfers::ingest_cells(CellSpace space, std::string chunk, WorkClass work_class,

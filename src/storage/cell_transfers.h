@@ -47,6 +47,10 @@ class CellTransfers {
   void finish_chunk(CellSpace space, const IngestResult& result);
   void remove_ingestion(CellSpace space);
 
+  // Repeats the export until `deadline` while it needs a value whose repair is pending.
+  void start_export(CellExport request, WorkClass work_class, Time deadline,
+                    std::function<void(ExportedCells)> done);
+
   AsyncExecutor& executor_;
   CellStore& cells_;
   const std::shared_ptr<CellDatabase> database_;

@@ -216,7 +216,8 @@ struct DiskHealth {
   uint64_t quarantined_bytes = 0;
   // The damaged values that have waited for a repair for longer than a read does.
   size_t unrepaired_value_count = 0;
-  // All large values are being verified at full speed, because some may be damaged.
+  // All large values are being verified at full speed, because some may be damaged; or a damaged value is
+  // not known to be lost, so another copy may have the only intact one.
   bool has_unverified_values = false;
   // The cache that would keep the indexes and filters of this disk in memory, and what all disks share.
   uint64_t index_cache_bytes = 0;
@@ -300,9 +301,16 @@ class DiskStore {
   virtual void read_intact_value(DamagedValue /*value*/, std::function<void(CellValue)> /*done*/) {}
   // Stores `cell` in place of the damaged value of `key` that has its checksum, if there is one.
   virtual void repair_value(VolumeId /*volume*/, std::string /*key*/, std::string /*cell*/) {}
+  // Records that every copy of the volume lacks `value`. A later repair_value() still repairs it.
+  virtual void mark_value_lost(const DamagedValue& /*value*/) {}
+  // Whether the damaged value of `key` has that mark.
+  [[nodiscard]] virtual bool is_value_lost(VolumeId /*volume*/, const std::string& /*key*/) const {
+    return false;
+  }
 
   // Reads cells into a chunk, and may omit expired ones. Unless `work_class` is kCounter, this method and the
-  // next one do their work on threads of low priority.
+  // next one do their work on threads of low priority. If a damaged value is neither repaired nor marked as
+  // lost within a timeout, the chunk is invalid, so that the receiver tries again or uses another source.
   virtual void export_cells(CellExport request, WorkClass work_class,
                             std::function<void(ExportedCells)> done) = 0;
   // Stores an exported chunk in `space`, which write() must not change meanwhile. The callbacks of one space

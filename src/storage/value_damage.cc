@@ -48,6 +48,26 @@ void DamagedValueSet::remove_value(const DamagedValue& value) {
   const std::lock_guard lock(mutex_);
   if (const auto removed = entries_.extract(value)) schedule_.erase({removed.mapped().due_time, value});
   unrepaired_values_.erase(value);
+  lost_values_.erase(value);
+}
+
+void DamagedValueSet::mark_value_lost(const DamagedValue& value) {
+  const std::lock_guard lock(mutex_);
+  if (entries_.contains(value)) lost_values_.insert(value);
+}
+
+// An entry for an overwritten version of `key` may remain beside that of the current version.
+bool DamagedValueSet::is_value_lost(VolumeId volume, const std::string& key) const {
+  const std::lock_guard lock(mutex_);
+  const auto first = entries_.lower_bound({volume, key, 0});
+  const auto end = entries_.upper_bound({volume, key, UINT64_MAX});
+  return first != end &&
+         std::all_of(first, end, [&](const auto& entry) { return lost_values_.contains(entry.first); });
+}
+
+bool DamagedValueSet::has_pending_repairs() const {
+  const std::lock_guard lock(mutex_);
+  return entries_.size() > lost_values_.size();
 }
 
 void DamagedValueSet::copy_findings(VolumeId source, VolumeId target) {

@@ -29,6 +29,11 @@ class DamagedValueSet {
   // With `is_awaited`, a read needs the value. Otherwise a full set ignores the finding.
   void add_finding(const ValueFinding& finding, bool is_awaited = false);
   void remove_value(const DamagedValue& value);
+  // See DiskStore.
+  void mark_value_lost(const DamagedValue& value);
+  [[nodiscard]] bool is_value_lost(VolumeId volume, const std::string& key) const;
+  // Whether any value is not marked as lost.
+  [[nodiscard]] bool has_pending_repairs() const;
   // After a fork, `target` has the damaged values of `source` too.
   void copy_findings(VolumeId source, VolumeId target);
 
@@ -67,6 +72,8 @@ class DamagedValueSet {
   DamagedValue cycle_position_;
   // The entries that take_due_repairs() has returned again after kValueRepairTimeout.
   std::set<DamagedValue> unrepaired_values_;
+  // A subset of the keys of `entries_`.
+  std::set<DamagedValue> lost_values_;
   bool is_audit_requested_ = false;
 };
 

@@ -47,7 +47,7 @@ Result<> CellDatabase::visit_value(ValueReader& reader, std::string_view key, co
                                    absl::FunctionRef<Result<>(std::string_view)> visit) {
   const Result<std::string_view> value = reader.read_uncached(reference.extent);
   if (value || value.error().code != ErrorCode::kDataLoss) return value.and_then(visit);
-  return reread_value(reader.get_space(), key, reference, false).and_then(visit);
+  return reread_value(reader.get_space(), key, reference, true).and_then(visit);
 }
 
 Result<CellValue> CellDatabase::read_intact_value(const DamagedValue& value) {

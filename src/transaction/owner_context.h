@@ -22,6 +22,7 @@ struct OwnerContext {
         clock(clock),
         outbox(outbox),
         volume(replica.get_volume()),
+        store(replica.get_disk().store),
         mirror(mirror),
         state(state),
         records(replica.get_cells()),
@@ -45,6 +46,7 @@ struct OwnerContext {
   HybridClock& clock;
   AppliedOutbox& outbox;
   const VolumeId volume;
+  const DiskStore& store;
   Mirror& mirror;
   VolumeState& state;
   LockTable locks;

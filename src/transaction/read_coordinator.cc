@@ -219,6 +219,10 @@ void ReadCoordinator::handle_reply(wire::ReadReply& reply) {
     reads_.extract(entry).mapped().done(make_error(
         ErrorCode::kInvalidArgument,
         "keys: the records exceed the limit of {} bytes per reply; read fewer keys", kMaxRequestBytes));
+  } else if (!reply.damaged_key().empty() && reply.is_disk_busy()) {
+    reads_.extract(entry).mapped().done(
+        make_error(ErrorCode::kUnavailable, "the value of key {:?} awaits its repair from another copy",
+                   reply.damaged_key()));
   } else if (!reply.damaged_key().empty()) {
     reads_.extract(entry).mapped().done(make_damaged_value_error(reply.damaged_key()));
   } else if (reply.is_link_busy()) {

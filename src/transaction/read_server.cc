@@ -149,7 +149,10 @@ void ReadServer::read_record(KeyRead& key, WorkClass work_class) {
       return lock_key(key);
     }
     if (is_value_damaged(record)) {
-      read.message.mutable_read_reply()->set_damaged_key(read.request.keys(key.index));
+      const std::string& damaged_key = read.request.keys(key.index);
+      read.message.mutable_read_reply()->set_damaged_key(damaged_key);
+      // With `damaged_key`, it tells the coordinator that the value may still be repaired.
+      read.is_disk_busy = read.is_disk_busy || !owner_.store.is_value_lost(owner_.volume, damaged_key);
       read.is_refused = true;
     }
     read.bytes += record.value().text().size() + record.value().data().size();

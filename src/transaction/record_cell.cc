@@ -104,8 +104,7 @@ v1::Record decode_record(CellValue cell) {
 }
 
 tl::unexpected<Error> make_damaged_value_error(std::string_view key) {
-  return make_error(ErrorCode::kDataLoss,
-                    "the value of key {:?} is damaged, and no reachable copy has supplied an intact one",
+  return make_error(ErrorCode::kDataLoss, "the value of key {:?} is damaged, and no copy has an intact one",
                     key);
 }
 

@@ -75,5 +75,36 @@ TEST_F(OutvotedPlanningTest, CopiesTheLastUsableCopyWithoutDelay) {
   EXPECT_FALSE(find_member(row.config(), 7)->is_log_only());
 }
 
+// No copy is outvoted, but the owner's disk has a damaged value that is neither repaired nor lost.
+class PendingRepairPlanningTest : public OutvotedPlanningTest {
+ protected:
+  PendingRepairPlanningTest() {
+    volume_.clear_last_scrub();
+    report_.set_unrepaired_value_count(1);
+    report_.set_has_unverified_values(true);
+    view_.disks[1].report = &report_;
+    // Otherwise the stale copy stays for feeds.
+    view_.disks[3].is_filling = true;
+    wire::StaleCopy& stale = *volume_.add_stale();
+    stale.set_disk(3);
+    stale.set_last_full_epoch(1);
+  }
+
+  wire::DiskReport report_;
+};
+
+TEST_F(PendingRepairPlanningTest, RetainsStaleCopiesAndReplacesTheOwner) {
+  const wire::VolumeInfo row = plan_with_members({1, 2, 5, 6});
+  EXPECT_EQ(row.stale_size(), 1);
+  EXPECT_NE(row.config().owner(), 1);
+}
+
+TEST_F(PendingRepairPlanningTest, LostValueRetainsNoStaleCopyAndKeepsTheOwner) {
+  report_.set_has_unverified_values(false);
+  const wire::VolumeInfo row = plan_with_members({1, 2, 5, 6});
+  EXPECT_EQ(row.stale_size(), 0);
+  EXPECT_EQ(row.config().owner(), 1);
+}
+
 }  // namespace
 }  // namespace twinstore

@@ -63,14 +63,13 @@ class ValueDamageTest : public StoreFixture {
       get_store().repair_value(volume, key, cells_.at(key).value_or(""));
   }
 
-  void copy_cells(CellSpace target, uint64_t base_version = 0) {
+  IngestResult copy_cells(CellSpace target, uint64_t base_version = 0) {
     const auto chunk = wait_for_value<ExportedCells>([&](auto done) {
       get_store().export_cells({.space = kSpace, .max_bytes = 1 << 20, .base_version = base_version},
                                WorkClass::kResync, done);
     });
-    ASSERT_TRUE(wait_for_value<IngestResult>([&](auto done) {
-                  get_store().ingest_cells(target, chunk.bytes, WorkClass::kResync, done);
-                }).is_complete);
+    return wait_for_value<IngestResult>(
+        [&](auto done) { get_store().ingest_cells(target, chunk.bytes, WorkClass::kResync, done); });
   }
 
   CellMap cells_{{"a", create_cell(1)}, {"b", create_cell(2)}, {"c", create_cell(3)}, {"small", "value"}};
@@ -177,10 +176,23 @@ TEST_F(ValueDamageTest, OnlyAnIntactValueWithTheChecksumIsSupplied) {
   EXPECT_EQ(read_intact("b", cells_.at("b")), std::nullopt);
 }
 
-TEST_F(ValueDamageTest, CopyOfTheVolumeKeepsTheValueDamagedAndRepairable) {
+TEST_F(ValueDamageTest, NoPlaceholderIsExportedWhileAnotherCopyMayHaveTheValue) {
   constexpr CellSpace kCopy{2, 0};
   damage_second_value();
-  ASSERT_NO_FATAL_FAILURE(copy_cells(kCopy));
+  EXPECT_FALSE(copy_cells(kCopy).is_valid);
+  EXPECT_FALSE(get_store().is_value_lost(kSpace.volume, "b"));
+  EXPECT_TRUE(get_store().get_health().has_unverified_values);
+  repair_values(1);
+  ASSERT_TRUE(copy_cells(kCopy).is_complete);
+  EXPECT_TRUE(scan_cells({.space = kCopy}) == cells_);
+}
+
+TEST_F(ValueDamageTest, CopyOfTheVolumeKeepsALostValueDamagedAndRepairable) {
+  constexpr CellSpace kCopy{2, 0};
+  damage_second_value();
+  ASSERT_TRUE(is_value_damaged(decode_record(read_cell(kSpace, "b"))));
+  get_store().mark_value_lost({kSpace.volume, "b", compute_checksum(cells_.at("b").value_or(""))});
+  ASSERT_TRUE(copy_cells(kCopy).is_complete);
   write_cells(kCopy.volume, {});
   get_store().remove_volume(kSpace.volume);
   write_cells(kCopy.volume, {});
@@ -195,7 +207,7 @@ TEST_F(ValueDamageTest, ForkAndCopyByDifferencesSurviveAMissingFile) {
   fs::remove(path_);
   wait_for_task(
       [&](Task done) { get_store().fork_cells(kSpace, {.space = kChild, .header = "child"}, done); });
-  ASSERT_NO_FATAL_FAILURE(copy_cells({kSpace.volume, 1}, 4));
+  ASSERT_TRUE(copy_cells({kSpace.volume, 1}, 4).is_complete);
   get_store().set_scrub_interval(1s);
   std::set<DamagedValue> repaired;
   wait_until([&] {

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "storage/cell_chunk.h"
 #include "storage/log_format.h"
 #include "storage/value_spans.h"
 #include "tests/storage/store_fixture.h"
@@ -222,6 +223,22 @@ class VolumeModelTest : public StoreFixture, public testing::WithParamInterface<
     volumes_[volume.space.volume] = volume;
   }
 
+  // The other copies lack each damaged value for now, so the chunk has its placeholder.
+  ExportedCells export_chunk(const CellExport& request) {
+    for (;;) {
+      const auto chunk = std::make_shared<std::optional<ExportedCells>>();
+      get_store().export_cells(request, WorkClass::kResync,
+                               [chunk](ExportedCells result) { *chunk = std::move(result); });
+      wait_for([&] {
+        for (const DamagedValue& value : get_store().take_due_repairs(100))
+          get_store().mark_value_lost(value);
+        return chunk->has_value();
+      });
+      // On a slow machine the export may not wait long enough for the mark.
+      if (!has_had_value_damage_ || ChunkReader::open(chunk->value().bytes)) return std::move(chunk->value());
+    }
+  }
+
   // Copies the cells into the next generation, the older ones by differences.
   void rebuild_cells(Volume& volume) {
     flush_cells(volume);
@@ -229,8 +246,7 @@ class VolumeModelTest : public StoreFixture, public testing::WithParamInterface<
     CellExport request{
         .space = volume.space, .max_bytes = 100'000, .base_version = draw_below(2 * last_seed_ + 1)};
     for (bool is_last = false; !is_last;) {
-      const auto chunk = wait_for_result<ExportedCells>(
-          [&](auto done) { get_store().export_cells(request, WorkClass::kResync, done); });
+      const ExportedCells chunk = export_chunk(request);
       const auto result = wait_for_result<IngestResult>(
           [&](auto done) { get_store().ingest_cells(target, chunk.bytes, WorkClass::kResync, done); });
       ASSERT_TRUE(result.is_valid);

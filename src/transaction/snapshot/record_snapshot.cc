@@ -226,8 +226,10 @@ wire::ScanReadReply RecordSnapshot::merge_page(const wire::ScanRead& read, CellP
       continue;
     }
     // Like a large value, a damaged one is omitted, so that it fails only the page that needs it.
-    if (!record.has_value() && read.max_bytes() == UINT32_MAX)
-      reply.set_status(wire::ScanReadReply::STATUS_DAMAGED);
+    if (!record.has_value() && read.max_bytes() == UINT32_MAX) {
+      reply.set_status(store_.is_value_lost(space_.volume, key) ? wire::ScanReadReply::STATUS_DAMAGED
+                                                                : wire::ScanReadReply::STATUS_NOT_READY);
+    }
     record.set_key(key);
     const size_t record_bytes = record.ByteSizeLong();
     bytes += record_bytes;
