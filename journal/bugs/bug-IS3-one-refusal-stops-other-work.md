@@ -17,6 +17,8 @@ An acknowledgement now carries the loop's queueing delay, which `TransferWindow`
 Before, 5 of 59 and 4 of 48 uploads failed, with a p99 of 1.4 and 1.9 s. Afterwards none of 168 failed in three runs, with a p99 of 0.8 s, on a machine that was also less loaded.
 The median stays near 0.5 s. The likely cause is that a loop reads 256 KiB of a bulk lane in each turn, and an upload waits for every member.
 
+A tester then showed that an unconditional minimum was a regression: with uploads beyond a 30 Mb/s link, 29 to 33 committed instead of 118 to 127, and the others timed out. So the minimum applies only while small counter requests are refused or a peer's loop is overloaded. `SlowLargeCounterRequestsRunAloneWithoutAnOverload` shows it.
+
 **Cost.** In an overload, each node runs that much of large counter reads, and of commits, beside the small ones.
 
 **Remains, as IS7.** A flood with ordinary timeouts still pauses batch work and backups in the whole cluster, because other offices' counters do wait at that node. One office cannot be discounted, since a registry may use one token for all.

@@ -178,9 +178,7 @@ AdmissionController::AdmissionController(AdmissionLaw law, Runtime& runtime, Loa
       counter_windows_{CounterWindow(runtime), CounterWindow(runtime), CounterWindow(runtime)},
       retry_delay_(kMinRetryDelay),
       turn_(runtime, load),
-      classes_{{{runtime, WorkClass::kCounter, nullptr},
-                {runtime, WorkClass::kBatch, &turn_},
-                {runtime, WorkClass::kReport, &turn_}}} {}
+      classes_{{{runtime, nullptr}, {runtime, &turn_}, {runtime, &turn_}}} {}
 
 bool AdmissionController::do_reads_compete() {
   // The delay alone dips whenever a window is small, and the commits of the reads of that moment would be
@@ -388,8 +386,12 @@ void AdmissionController::adjust_work_windows(Duration elapsed) {
     // Reports yield to compactions only to keep a write stall away from counters.
     if (priority == WorkClass::kBatch && compaction_pressure >= 1 && load_.get_pressure(priority) == 0)
       queue_pressure = higher_queue_pressure;
-    for (WorkWindow* window : {&state.reads, &state.writes})
+    for (WorkWindow* window : {&state.reads, &state.writes}) {
       exceeds_minimum_share |= window->take_excess_flag();
+      // Pressure and latency then come from the small requests, and would not fall with this window.
+      window->set_minimum_enabled(is_counter &&
+                                  (load_.are_counters_refused() || !load_.get_overloaded_peers().empty()));
+    }
     update_average(state.counts.recent_cost, 0, elapsed, kSlowTimeConstant);
     start_waiting_requests(priority);
   }

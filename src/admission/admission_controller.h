@@ -134,10 +134,8 @@ class AdmissionController {
 
  private:
   struct ClassState {
-    ClassState(const Runtime& runtime, WorkClass priority, WriteTurn* turn)
-        : reads(runtime, priority, nullptr),
-          writes(runtime, priority, turn),
-          blocked(runtime, priority, nullptr) {}
+    ClassState(const Runtime& runtime, WriteTurn* turn)
+        : reads(runtime, nullptr), writes(runtime, turn), blocked(runtime, nullptr) {}
     WorkWindow& get_window(bool is_commit) { return is_commit ? writes : reads; }
 
     WorkWindow reads;

@@ -9,8 +9,8 @@ namespace {
 
 // At the lowest limit, a request is in progress for this fraction of the time.
 constexpr double kMinimumShare = 0.05;
-// Of counters, this much may always be in progress: about four commits of 1 MiB.
-constexpr double kMinCounterCost = 5 * WorkWindow::kLargeCost;
+// See set_minimum_enabled(): about four commits of 1 MiB.
+constexpr double kMinimumCost = 5 * WorkWindow::kLargeCost;
 // The limit doubles in this time at pressure 0, and halves in it at pressure 2 or more.
 constexpr Duration kDoublingTime = 100ms;
 // The weight of the latest request in the means.
@@ -23,9 +23,8 @@ constexpr int kTimeoutDivisor = 4;
 
 // The initial latency keeps one quick request, such as a resend, from raising the latency limit above its
 // cost.
-WorkWindow::WorkWindow(const Runtime& runtime, WorkClass priority, WriteTurn* turn)
+WorkWindow::WorkWindow(const Runtime& runtime, WriteTurn* turn)
     : runtime_(runtime),
-      is_counter_(priority == WorkClass::kCounter),
       turn_(turn),
       mean_latency_(2 * kSampleWeight * divide_durations(kTargetLatency, 1s)) {}
 
@@ -39,7 +38,7 @@ double WorkWindow::get_queue_pressure() const {
 bool WorkWindow::is_near_minimum() const { return pressure_limit_ <= 4 * kMinimumShare * mean_cost_; }
 
 bool WorkWindow::is_within_minimum(double cost) const {
-  return active_count_ == 0 || (is_counter_ && active_cost_ + cost <= kMinCounterCost);
+  return active_count_ == 0 || (has_minimum_ && active_cost_ + cost <= kMinimumCost);
 }
 
 Duration WorkWindow::push_request(double cost, Time deadline, std::span<const VolumeId> volumes,
@@ -119,7 +118,7 @@ void WorkWindow::finish_request(const Grant& grant, double real_cost) {
 void WorkWindow::update_debt() {
   const Time now = runtime_.now();
   const double seconds = divide_durations(now - std::exchange(debt_time_, now), 1s);
-  if (!is_counter_) debt_ = std::max(0.0, debt_ + (active_cost_ - pressure_limit_) * seconds);
+  debt_ = has_minimum_ ? 0 : std::max(0.0, debt_ + (active_cost_ - pressure_limit_) * seconds);
 }
 
 void WorkWindow::adjust(double pressure, Duration elapsed) {

@@ -11,7 +11,7 @@ namespace twinstore {
 // Limits the cost in progress of one node's reads, or writes, of one class.
 //
 // The window is the lower of two limits. One follows the pressure, and bounds the mean cost in progress: a
-// larger request runs alone, and except for counters a pause follows it. The other is the cost that, judging
+// larger request runs alone, and a pause follows it. The other is the cost that, judging
 // by recent requests, would finish within a target latency.
 class WorkWindow {
  public:
@@ -30,7 +30,7 @@ class WorkWindow {
   using StartTask = std::function<void(std::optional<Grant>)>;
 
   // If `turn` is not null, a large request beyond the latency limit needs it.
-  WorkWindow(const Runtime& runtime, WorkClass priority, WriteTurn* turn);
+  WorkWindow(const Runtime& runtime, WriteTurn* turn);
 
   [[nodiscard]] bool is_queue_full() const;
   // The longest wait of a queued request, divided by the target latency.
@@ -51,6 +51,8 @@ class WorkWindow {
 
   // The limit shrinks while `pressure` exceeds 1, down to the minimum share, and grows while it is lower.
   void adjust(double pressure, Duration elapsed);
+  // While set, neither limit stops a request that runs alone, or within a few MiB.
+  void set_minimum_enabled(bool is_enabled) { has_minimum_ = is_enabled; }
   // Whether it has run more than its minimum share since the previous call.
   bool take_excess_flag();
 
@@ -68,9 +70,6 @@ class WorkWindow {
   void update_debt();
 
   const Runtime& runtime_;
-  // Pressure and latency may come from an overload that other counters cause. So a counter always starts if
-  // it runs alone, or within kMinCounterCost.
-  const bool is_counter_;
   WriteTurn* const turn_;
   std::deque<Entry> entries_;
   size_t active_count_ = 0;
@@ -83,6 +82,7 @@ class WorkWindow {
   // Their ratio gives the latency limit. The latency is in seconds.
   double mean_concurrent_cost_ = 0;
   double mean_latency_;
+  bool has_minimum_ = false;
   bool has_reached_limit_ = false;
   bool has_finished_request_ = false;
 };

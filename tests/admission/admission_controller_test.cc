@@ -309,6 +309,14 @@ TEST_P(AdmissionTest, FloodOfOneNodeRefusesNoLargeCounterRequestOfAnother) {
   EXPECT_GT(refused_counter_count, 0);
 }
 
+TEST_P(AdmissionTest, SlowLargeCounterRequestsRunAloneWithoutAnOverload) {
+  ClientGroup large{
+      .priority = WorkClass::kCounter, .is_commit = true, .operation_count = 600, .service_time = 800ms};
+  start_clients(large, 3);
+  runtime.run_for(20s);
+  EXPECT_EQ(large.max_running_count, 1);
+}
+
 TEST_P(AdmissionTest, WaitingRequestIsRefusedWellBeforeAShortDeadline) {
   start_clients(batch, 1);
   const TicketPointer ticket =
