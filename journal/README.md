@@ -41,6 +41,7 @@ Each page has a subsystem's reusable rules, with the failure or wrong guess behi
 - [Tests that changed since 8590064, and their repairs](measurements/changed-tests-since-8590064.md)
 - [Tests that changed since 4459974, and their repairs](measurements/changed-tests-since-4459974.md)
 - [Tests that changed since 5786da36](measurements/changed-tests-since-5786da36.md)
+- [Tests that changed since 2a4a9488](measurements/changed-tests-since-2a4a9488.md)
 - [Sanitizers, reproduction scripts and planted bugs before 0.3.0](measurements/release-checks-0.3.0.md)
 - [Fault tests that changed since the release](measurements/changed-tests.md)
 - [Code audit](measurements/code-audit.md)

@@ -10,4 +10,6 @@ Model-written. Found by a model-written tester, with five nodes cut off during a
 
 **Rejected.** A map revision in the token needs no clock. But after a rollback to a copy, the cluster's revision stays below the token's, and the reader would get `unavailable` indefinitely instead of `aborted`. The clock only chooses between two errors here, for a minute either way.
 
+**Remains.** A second tester showed that the same nodes answer `aborted` again once the cut has lasted a minute (`tests/known_issues/long_cut_expires_feed_token.py`). The rule to establish: only a map that a controller has confirmed may declare a volume lost.
+
 **Test.** `ApiServiceTest.FeedTokenWithAVolumeThatTheMapLacksExpiresOnlyAfterAMinute`.
