@@ -28,7 +28,7 @@ It orders a recovery after one that no reachable process knows, and no other evi
 
 - **One of the two still waits for the other's disks.** The higher one wins, and finds the other's writes in the inventories.
 - **Both have declared disks lost.** Both may have served, and an arbitrary order could replace the live history with the abandoned one. The map lists its generations, and a node refuses an unrelated one that
-  lacks its fences and has others. Status reports `MAP_CONFLICT`.
+  lacks its fences and has others. Status reports `MAP_CONFLICT`. A promise [does not lift that refusal](../bugs/bug-LD12-promise-disables-fork-check.md).
 - **The state files were deleted.** A disk's outline raises its node's generation, so the controllers ask for another recovery.
 
 ## Limits

@@ -588,10 +588,11 @@ void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
   const bool has_conflict = std::ranges::any_of(
       evidence.node_reports, [](const auto& entry) { return entry.second->has_map_conflict(); });
   if (has_conflict || evidence.has_map_conflict) {
-    add_finding(status, "MAP_CONFLICT", v1::HEALTH_CRITICAL,
-                "A process holds a cluster map that is newer than, or forked from, the stored one",
-                "Leave every node running. Stop all controllers but one, and run `twinstore controller "
-                "recover` on that one.");
+    add_finding(
+        status, "MAP_CONFLICT", v1::HEALTH_CRITICAL,
+        "A process holds a cluster map that is newer than, or forked from, the stored one",
+        "Leave every node running. Stop all controllers but one, and run `twinstore controller "
+        "recover` on that one. If each site has declared the other lost, follow the runbook instead.");
   }
   size_t expected_volume_count = map.get_splits().get_child_count();
   for (const auto& keyspace : map.get_settings().keyspaces())

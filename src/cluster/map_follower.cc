@@ -196,8 +196,10 @@ void MapFollower::apply_update(PeerId sender, const wire::MapUpdate& update, con
 bool MapFollower::is_fork(const wire::MapUpdate& update) const {
   if (const auto hash = find_revision_hash(update, persisted_revision_); persisted_revision_ > 0 && hash)
     return *hash != persisted_hash_;
-  const uint64_t generation = get_generation(outline_.settings());
-  if (generation == 0 || get_generation(update.settings()) <= generation_ ||
+  const wire::ClusterSettings* settings = find_latest_settings();
+  const uint64_t generation = settings == nullptr ? 0 : get_generation(*settings);
+  // Only an applied generation is exempt. A promise is given before the recovery's map is known.
+  if (generation == 0 || get_first_revision(get_generation(update.settings())) <= persisted_revision_ ||
       std::ranges::count(update.settings().generations(), generation) > 0) {
     return false;
   }

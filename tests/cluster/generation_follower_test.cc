@@ -68,6 +68,18 @@ TEST_F(GenerationFollowerTest, UnrelatedGenerationsThatBothDeclaredLossesConflic
   EXPECT_TRUE(offer_map(make_generation_map({kHighGeneration})));
 }
 
+TEST_F(GenerationFollowerTest, PromiseDoesNotAdmitAConflictingGeneration) {
+  constexpr uint64_t kPromisedGeneration = 200'000;
+  ASSERT_TRUE(offer_map(make_generation_map({kLowGeneration}, 1)));
+  request_promise(kFirstControllerId, kPromisedGeneration);
+  const wire::MapUpdate conflicting_map = make_generation_map({kHighGeneration, kPromisedGeneration}, 2);
+  EXPECT_FALSE(offer_map(conflicting_map));
+  restart_follower();
+  EXPECT_FALSE(offer_map(conflicting_map));
+  EXPECT_TRUE(follower->has_conflict());
+  EXPECT_TRUE(offer_map(make_generation_map({kLowGeneration, 300'000}, 1)));
+}
+
 TEST_F(GenerationFollowerTest, SuccessorMayLackADeclarationOfLoss) {
   ASSERT_TRUE(offer_map(make_generation_map({kLowGeneration}, 1)));
   EXPECT_TRUE(offer_map(make_generation_map({kLowGeneration, kHighGeneration}, 2)));
