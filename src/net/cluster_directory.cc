@@ -253,6 +253,12 @@ class HardwareExtender {
       if (!addition.site.empty() || response.error().code != ErrorCode::kAlreadyExists ||
           has_disk(first_name))
         return response;
+      // A removed disk's table is no lost addition, and release 0.3.0 cannot read a file that omits it.
+      if (is_disk_recorded(addition.node_name, first_name)) {
+        return make_error(
+            ErrorCode::kAlreadyExists,
+            "the topology file reserves this directory for a removed disk; use another directory");
+      }
       first_error = first_error.value_or(response.error());
       addition.first_disk_number = get_disk_number(first_name) + 1;
     }
@@ -280,6 +286,11 @@ class HardwareExtender {
  private:
   [[nodiscard]] bool has_disk(const std::string& name) const {
     return std::ranges::count(status_.disks(), name, &v1::DiskStatus::name) > 0;
+  }
+
+  [[nodiscard]] bool is_disk_recorded(const std::string& node_name, const std::string& disk_name) const {
+    const NodeSpec* node = ca_.topology.find_node(node_name);
+    return node != nullptr && std::ranges::count(node->disks, disk_name, &DiskSpec::name) > 0;
   }
 
   [[nodiscard]] Result<ExtendedTopology> extend_text(const std::string& text, const std::string& table,

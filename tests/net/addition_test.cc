@@ -123,6 +123,22 @@ TEST_F(AdditionTest, DiskSkipsTheNameOfACancelledAddition) {
   }
 }
 
+// Release 0.3.0 cannot read `first_disk_number` (WA17).
+TEST_F(AdditionTest, DirectoryOfARemovedDiskIsRefused) {
+  ASSERT_EQ(add_hardware({make_disk("d03")}), "");
+  wire::MapUpdate removal = map.make_complete_update();
+  removal.mutable_disks()->rbegin()->set_is_removed(true);
+  ASSERT_TRUE(map.apply(removal));
+  EXPECT_THAT(add_hardware({make_disk("d03")}), HasSubstr("use another directory"));
+  EXPECT_EQ(map.get_revision(), removal.revision());
+  ASSERT_EQ(add_hardware({make_disk("d04")}), "");
+  expect_recorded("north-01", "d04");
+  for (const char* name : {"ca", "north-01"}) {
+    EXPECT_THAT(read_file(root / name / "topology.toml").value(),
+                testing::Not(HasSubstr("first_disk_number")));
+  }
+}
+
 TEST_F(AdditionTest, MachineIsCheckedWholeBeforeItsFirstNodeIsAdded) {
   const auto add_machine = [&](const char* client_address, bool is_dry_run) {
     const Addition whole{"",       "south", "127.0.0.2:7400", client_address, "south-g4", {"/a", "/b", "/c"},
