@@ -21,6 +21,7 @@ The rule rests on the unfinished entries, which the map never drops. It needs no
 | A repetition after a success | A new job, if the job had one run and that run has printed its result (`is_job_closed`). | Always refusing it. This was built first. It breaks every script that resets a cluster from one backup, which 0.3.0 documents, and the reproduction itself repeats the command after exit code 0. |
 | Closing a job that had several runs | Never. Someone was told to run it again, and may still do so. | Closing after any success: a colleague's rerun would turn that advice into a new restore. |
 | A rerun of an ended job | It compares, and exits with 0 if nothing differs, or else with 2. | Always 0: an operator who wants the records back would be told that they are. |
+| Keys that another job has released first | The rerun restores the rest, compares them, and exits with 2 if they differ ([WA16](../bugs/bug-WA16-rerun-claims-omitted-keys.md)). | Refusing the rerun: its other keys would stay blocked. |
 | No `--at` | The id has the backup's `repository_id` instead of the moment ([LD11](../bugs/bug-LD11-restore-takes-other-backups-moment.md)), and the rerun takes it from the map. The controller refuses another moment under that id. | Printing the `--at` in the advice: the runbook says "the same command". |
 | A list that reruns fill (K25) | A run that the same job has continued counts as ended, and is summarized under pressure. Ten runs of 256 keyspaces fit. | A higher limit. |
 

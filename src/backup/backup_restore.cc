@@ -45,14 +45,6 @@ v1::Restore describe_restore(const RestoreSource& source, ExistingRecords existi
   return restore;
 }
 
-VolumeCounts get_initial_volume_counts(const v1::ListRestoresResponse& listing) {
-  VolumeCounts counts;
-  for (const v1::ListRestoresResponse::Keyspace& keyspace : listing.keyspaces())
-    counts[keyspace.name()] =
-        keyspace.initial_volume_count() != 0 ? keyspace.initial_volume_count() : keyspace.volume_count();
-  return counts;
-}
-
 // What a run restores, according to one listing of the cluster's restores.
 struct RestorePlan {
   VolumeCounts volume_counts;
@@ -133,9 +125,7 @@ Result<> check_finished_keys(const RestorePlan& plan, ExistingRecords existing,
         "with that option, or restore all of its keys again with a new --job-name");
   }
   if (plan.job.state != RestoreJobState::kEnded) return {};
-  const uint64_t change_count =
-      comparison.missing_count() +
-      (existing == ExistingRecords::kKeep ? 0 : comparison.different_count() + comparison.extra_count());
+  const uint64_t change_count = count_record_changes(comparison, existing);
   if (change_count == 0 && !plan.has_blocked_key) return {};
   return make_error(
       ErrorCode::kAlreadyExists,

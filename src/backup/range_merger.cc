@@ -30,6 +30,19 @@ const v1::GetRoutesResponse::Node& find_part_owner(const v1::GetRoutesResponse& 
 
 }  // namespace
 
+VolumeCounts get_initial_volume_counts(const v1::ListRestoresResponse& listing) {
+  VolumeCounts counts;
+  for (const v1::ListRestoresResponse::Keyspace& keyspace : listing.keyspaces())
+    counts[keyspace.name()] =
+        keyspace.initial_volume_count() != 0 ? keyspace.initial_volume_count() : keyspace.volume_count();
+  return counts;
+}
+
+uint64_t count_record_changes(const RestoreCounts& comparison, ExistingRecords existing) {
+  return comparison.missing_count() +
+         (existing == ExistingRecords::kKeep ? 0 : comparison.different_count() + comparison.extra_count());
+}
+
 Result<> RangeMerger::check_keyspace(std::string_view name) const {
   if (restore_options_.added_keyspaces.contains(name) || volume_counts_.contains(std::string(name)))
     return {};

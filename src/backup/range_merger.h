@@ -8,6 +8,11 @@ namespace twinstore {
 
 using VolumeCounts = std::map<std::string, uint32_t>;
 
+VolumeCounts get_initial_volume_counts(const v1::ListRestoresResponse& listing);
+
+// The number of compared records that lack the result of a restore with `existing`.
+uint64_t count_record_changes(const RestoreCounts& comparison, ExistingRecords existing);
+
 // One pass of a restore over the backup's records. It divides key ranges into tasks, and runs those on the
 // nodes or on threads of this process.
 class RangeMerger {

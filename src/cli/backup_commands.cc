@@ -8,6 +8,7 @@
 #include "backup/cluster_configuration.h"
 #include "backup/job_selection.h"
 #include "backup/moment_source.h"
+#include "backup/omitted_keys.h"
 #include "backup/repository_verifier.h"
 #include "backup/restore_marker.h"
 #include "backup/restore_session.h"
@@ -47,10 +48,29 @@ int print_manifest(const wire::BackupManifest& manifest, bool is_json) {
   return 0;
 }
 
-void print_counts(const RestoreCounts& counts, const BackupArguments& arguments, bool is_json) {
-  if (!counts.finished_keyspaces().empty()) {
+// Returns whether any omitted record lacks the restore's result.
+bool report_omitted_records(const OmittedRecordCounts& omitted) {
+  std::vector<std::string> descriptions;
+  for (const auto& [keyspace, record_count] : omitted) {
+    if (record_count != 0) descriptions.push_back(fmt::format("{} in keyspace {}", record_count, keyspace));
+  }
+  if (descriptions.empty()) return false;
+  fmt::print(
+      stderr,
+      "twinstore: this run omits keys that have taken writes without a recorded restore by this command. "
+      "Their records that differ from the backup: {}.\nTo restore all of the command's keys again, which "
+      "reverts the writes since then, add a new --job-name.\n",
+      fmt::join(descriptions, ", "));
+  return true;
+}
+
+void print_counts(const RestoreCounts& counts, const OmittedRecordCounts& omitted,
+                  const BackupArguments& arguments, bool is_json) {
+  std::vector<std::string> finished(counts.finished_keyspaces().begin(), counts.finished_keyspaces().end());
+  std::erase_if(finished, [&](const std::string& keyspace) { return omitted.contains(keyspace); });
+  if (!finished.empty()) {
     fmt::print(stderr, "This run continues an interrupted one, without the keyspaces that it finished: {}\n",
-               fmt::join(counts.finished_keyspaces(), ", "));
+               fmt::join(finished, ", "));
   }
   if (is_json) {
     fmt::print("{{\"missingCount\":{},\"equalCount\":{},\"differentCount\":{},\"extraCount\":{}}}\n",
@@ -249,9 +269,16 @@ Result<int> restore_source(BlockingClient& client, const RestoreSource& source,
       return restore_backup(client, options, source, arguments.existing, *counts, observer, restore_options);
     });
   }
-  if (counts) {
+  const Result<OmittedRecordCounts> omitted = counts.and_then([&](const RestoreCounts& result) {
+    // A job's first run omits no key. For a later one, the omitted keys are final only once it has finished.
+    return result.closing_restore_id().empty()
+               ? compare_omitted_keys(client, options, source, arguments.existing, observer, restore_options)
+               : OmittedRecordCounts();
+  });
+  if (omitted) {
     if (configuration && !arguments.is_dry_run) configuration->report_omitted_tokens();
-    print_counts(*counts, arguments, client_arguments.is_json);
+    print_counts(*counts, *omitted, arguments, client_arguments.is_json);
+    if (report_omitted_records(*omitted) && !arguments.is_dry_run) return kExitConditionFailed;
     // The caller reports a failure of the output, and advises a rerun.
     if (std::fflush(stdout) != 0) return 0;
     // Once the job may be closed, a signal must not advise one.
@@ -261,9 +288,11 @@ Result<int> restore_source(BlockingClient& client, const RestoreSource& source,
                  closed.error().message);
     return 0;
   }
-  if (counts.error().code == ErrorCode::kPermissionDenied || counts.error().code == ErrorCode::kAlreadyExists)
-    return report_refused_rerun(counts.error());
-  fmt::print(stderr, "twinstore: {}\n{}\n", counts.error().message, kAdvice);
+  if (arguments.is_dry_run) return tl::unexpected(omitted.error());
+  if (omitted.error().code == ErrorCode::kPermissionDenied ||
+      omitted.error().code == ErrorCode::kAlreadyExists)
+    return report_refused_rerun(omitted.error());
+  fmt::print(stderr, "twinstore: {}\n{}\n", omitted.error().message, kAdvice);
   return kExitOutcomeUnknown;
 }
 

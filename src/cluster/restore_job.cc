@@ -34,6 +34,29 @@ RestoreJob find_restore_job(const RestoreList& restores, const std::string& job_
   return job;
 }
 
+std::vector<v1::Restore> find_omitted_ranges(const RestoreList& restores, const v1::Restore& run) {
+  const RestoreJob job = find_restore_job(restores, run.job_id());
+  if (job.state == RestoreJobState::kNew) return {};
+  std::vector<KeyRange> omitted{make_text_range(KeyRange::from_bounds(run))};
+  const auto subtract_keys = [&](const v1::Restore& range) {
+    subtract_range(omitted, make_text_range(KeyRange::from_bounds(range)));
+  };
+  std::ranges::for_each(job.remaining_ranges, subtract_keys);
+  for (auto restore = std::ranges::find(restores, run.job_id(), &v1::Restore::job_id);
+       restore != restores.end(); ++restore) {
+    // A restore into another keyspace has no source_cluster_id.
+    const bool has_same_records = !run.source_cluster_id().empty() && !restore->keeps_existing() &&
+                                  restore->source_cluster_id() == run.source_cluster_id() &&
+                                  restore->source_version() == job.source_version;
+    if (restore->end_version() != 0 && (restore->job_id() == run.job_id() || has_same_records))
+      subtract_keys(*restore);
+  }
+  std::vector<v1::Restore> ranges;
+  ranges.reserve(omitted.size());
+  for (const KeyRange& keys : omitted) ranges.push_back(describe_keys(run, keys));
+  return ranges;
+}
+
 Result<> check_job_allows_run(const RestoreJob& job, const v1::Restore& run) {
   if (job.state == RestoreJobState::kNew) return {};
   const KeyRange keys = make_text_range(KeyRange::from_bounds(run));

@@ -27,6 +27,10 @@ struct RestoreJob {
 
 RestoreJob find_restore_job(const RestoreList& restores, const std::string& job_id);
 
+// The keys of `run` that its job may not write any more, and that no listed restore has given the job's
+// result, in the form of remaining_ranges. Empty for a new job.
+std::vector<v1::Restore> find_omitted_ranges(const RestoreList& restores, const v1::Restore& run);
+
 // Fails with kAlreadyExists unless `run` may begin. `job` is from find_restore_job().
 Result<> check_job_allows_run(const RestoreJob& job, const v1::Restore& run);
 

@@ -71,6 +71,30 @@ class RestoreRerunTest(BackupTestCase):
         self.run_backup("restore current --existing replace")
         self.assertEqual(self.scan_values(key), {key: "current"})
 
+    def test_rerun_reports_the_keys_that_another_restore_has_released_with_other_records(self) -> None:
+        keys = ("state/a", "state/m", "state/z")
+        self.client.commit([Put(key, "saved") for key in keys])
+        follower = self.start_follower("omitted --name omitted --partitions 1")
+        self.wait_for_backup("omitted")
+        self.stop_follower(follower)
+        for name, prefix, values, exit_code in (
+            ("differing", "state/m", ("saved", "faulty", "saved"), 2),
+            ("equal", "state/n", ("saved", "saved", "saved"), 0),
+        ):
+            with self.subTest(name):
+                self.client.commit([Put(key, "faulty") for key in keys])
+                restore = f"restore omitted --existing replace --job-name {name}"
+                self.interrupt_restore(restore, "omitted")
+                self.run_backup(f"create {name}-part {prefix}")
+                self.run_backup(f"restore {name}-part")
+
+                dry_run = f"twinstore backup {restore} --key-file key --dry-run 2>&1"
+                outputs = [self.run_program("sh", "-c", dry_run), self.run_backup(restore, exit_code)]
+                self.assertEqual(["1 in keyspace state" in output for output in outputs], [exit_code != 0] * 2)
+                self.assertEqual(self.scan_values("state/"), dict(zip(keys, values, strict=True)))
+                self.run_backup(f"{restore}-2")
+                self.assertEqual(self.scan_values("state/"), dict.fromkeys(keys, "saved"))
+
 
 if __name__ == "__main__":
     unittest.main()
