@@ -1852,7 +1852,7 @@ export const DeclareLostRequestSchema: GenMessage<DeclareLostRequest> = /*@__PUR
 
 /**
  * Restarts volumes that cannot recover with everything that the working disks hold. Other writes are lost. It
- * does the same for every commit log that cannot recover, because no volume opens before those.
+ * does the same for every commit log that cannot recover, because the volumes that have not excluded it wait for it.
  *
  * @generated from message twinstore.v1.AcceptLossRequest
  */

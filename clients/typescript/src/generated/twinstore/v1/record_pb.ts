@@ -260,7 +260,8 @@ export const MutationSchema: GenMessage<Mutation> = /*@__PURE__*/
 export type CommitRequest = Message<"twinstore.v1.CommitRequest"> & {
   /**
    * Required when there are mutations. With `outcome_key` it names the transaction, which commits at most once
-   * while its outcome is kept: for at least 24 hours. A request without mutations has no name and no attempt.
+   * while its outcome is kept: for at least storage.outcome_retention_h, five days by default. A request without
+   * mutations has no name and no attempt.
    *
    * @generated from field: string transaction_id = 1;
    */
