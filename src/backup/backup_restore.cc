@@ -256,7 +256,7 @@ Result<> check_rerun(BlockingClient& client, CallOptions options, const RestoreS
 Result<> check_resend_safety(BlockingClient& client, CallOptions options, const RestoreSource& source,
                              const RestoreCounts& comparison) {
   if (source.has_outcomes) return {};
-  const Result<Timestamp> now = read_cluster_version(client, options, source.description.prefix());
+  const Result<Timestamp> now = read_cluster_version(client, options, source.description);
   if (!now) return tl::unexpected(now.error());
   // The backup may be another cluster's, so only wall clocks give its age. Neither the cluster's clocks nor
   // this machine's can end the period alone.

@@ -1,5 +1,6 @@
 #include "backup/restore_marker.h"
 
+#include "backup/stored_record_reader.h"
 #include "common/token.h"
 
 namespace twinstore {
@@ -11,11 +12,11 @@ constexpr size_t kRandomByteCount = 3;
 }  // namespace
 
 Result<Timestamp> read_cluster_version(BlockingClient& client, CallOptions options,
-                                       const std::string& prefix) {
-  const Result<Timestamp> version = client.read_current_version(prefix, options);
+                                       const v1::Restore& restore) {
+  const Result<Timestamp> version = client.read_current_version(make_range_scan(restore), options);
   // The keyspace may not exist yet.
   const bool has_volumes = version ? *version != 0 : is_transient(version.error());
-  return !has_volumes && !prefix.empty() ? client.read_current_version("", options) : version;
+  return has_volumes ? version : client.read_current_version("", options);
 }
 
 Result<OwnedMarker> OwnedMarker::create(const Repository& repository, Timestamp retained_version,

@@ -8,10 +8,10 @@
 
 namespace twinstore {
 
-// A recent version of the cluster, which serves as its time. It reads only the volumes of `prefix`, if that
-// has any.
+// A recent version of the cluster, which serves as its time. It reads only the volumes of the range of
+// `restore`, if that has any.
 Result<Timestamp> read_cluster_version(BlockingClient& client, CallOptions options,
-                                       const std::string& prefix);
+                                       const v1::Restore& restore);
 
 // It stays in the repository after its destruction, so that an interrupted command can continue.
 class OwnedMarker {

@@ -198,10 +198,9 @@ Result<OwnedMarker> retain_source(BlockingClient& client, CallOptions options, R
   if (!cluster) return tl::unexpected(cluster.error());
   restore.set_cluster_id(cluster->id);
   restore.set_creation_micros(cluster->creation_micros);
-  Result<OwnedMarker> marker =
-      read_cluster_version(client, options, restore.prefix()).and_then([&](Timestamp now) {
-        return OwnedMarker::create(repository, source.base_version, now, restore);
-      });
+  Result<OwnedMarker> marker = read_cluster_version(client, options, restore).and_then([&](Timestamp now) {
+    return OwnedMarker::create(repository, source.base_version, now, restore);
+  });
   if (!marker) return marker;
   // The base may have expired before the marker existed.
   const Result<Timeline> timeline =

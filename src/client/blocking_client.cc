@@ -132,6 +132,10 @@ Result<v1::ScanResponse> BlockingClient::scan_page(const v1::ScanRequest& reques
 Result<uint64_t> BlockingClient::read_current_version(const std::string& prefix, CallOptions options) {
   v1::ScanRequest request;
   request.set_prefix(prefix);
+  return read_current_version(std::move(request), options);
+}
+
+Result<uint64_t> BlockingClient::read_current_version(v1::ScanRequest request, CallOptions options) {
   request.set_partition_count(1);
   return scan_bulk_page(request, options, [] {}).map([&](const v1::ScanResponse& snapshot) {
     request.clear_partition_count();

@@ -55,6 +55,8 @@ class BlockingClient {
                                      const BusyHandler& should_retry);
   // A version that is at least that of every transaction acknowledged so far on keys with `prefix`.
   Result<uint64_t> read_current_version(const std::string& prefix, CallOptions options = {});
+  // The same for the key range of `request`.
+  Result<uint64_t> read_current_version(v1::ScanRequest request, CallOptions options = {});
   Result<v1::ReadChangesResponse> read_changes(const v1::ReadChangesRequest& request,
                                                CallOptions options = {});
   // Passes each page of a change feed to `handle_page`, until that returns false or an error. It pauses
