@@ -1,11 +1,40 @@
 # Status
 
-Model-written. This is release 0.3.0. [known-issues.md](../docs/known-issues.md) lists the open bugs, and [lessons/](README.md) what the others taught.
-No known bug loses an acknowledged write, or gives a wrong answer within the [guarantees' assumptions](../docs/guarantees.md). **The speed goals are missed.**
-On one site that has also lost a node, 2,000 tx/s and 20,000 lookups a second are served, with 3 of 80,000 transactions failed. While that site rebuilds a disk group too, 0.2% and 7% fail. Nothing has run with more than 111 GB.
+Model-written. This is unreleased work after 0.3.0. [known-issues.md](../docs/known-issues.md) lists the open bugs, [bugs/](bugs) each cause, and [lessons/](README.md) what earlier ones taught.
+
+## Bugs
+
+| State | Ids |
+|---|---|
+| Fixed, from the list against 0.3.0 | LD1 to LD7, WA1 to WA11, SE1 to SE4, CH1 to CH4, QU1 to QU4, IS1 to IS3, OT5, K7, K9, K23, S36, and parts of K25, S29 and OT1. CH1 to CH3 have remainders. |
+| Fixed, found since | LD8, WA12, CH5, CH6 (shown in the simulator only), CH7, OT6, OT7, and WA13 for the first minute |
+| Introduced by those fixes, and fixed | LD9 to LD12, WA15 to WA17, OT10, and a minimum window of IS3. LD9, LD10, LD12 and WA17 have remainders. |
+| **Introduced by those fixes, and open** | [OT9](bugs/bug-OT9-latency-rise-fails-large-reads.md): large reads fail after the link's latency rises. After a cancelled `disk add`, a node may not roll back to 0.3.0 (WA17). The command of 0.3.0 cannot repeat a restore, and its message wrongly advises a rerun. |
+| **Open losses** | K1, K2, K4; LD9 with a wrong clock; LD10's gaps, by reading; E3, B46 and K3, not attempted |
+| Open wrong answers | K6, WA13 after a minute, WA14 |
+| Open otherwise | SE5, IS4 to IS8, OT1 to OT4, OT8, K26, U11, U14, and the rest of known-issues.md, most of which was not reached |
+
+`tests/known_issues/scripts.txt` names the open bugs that have a script; K4 has a unit test. IS7, WA14, F26 to F29, the remainders of LD9, LD10, LD12 and WA17, and many older bugs have no test.
+
+The fixes' costs are in the [changelog](../CHANGELOG.md#costs). None was measured with alternating runs on a quiet machine, and the profile for PGO predates them.
+
+## Checks
+
+| Check | Code | Result |
+|---|---|---|
+| The 52 reproductions of the LD, WA, SE, CH and QU bugs | 1a3c6181 | 50 pass. `long_heartbeat_disables_votes` needs a pin now, because its move is refused with one witness, and then passes. `rerun_deletes_writes_of_finished_keyspaces` gave no verdict, because its restore ended before the interrupt; it had passed three times. |
+| The reproductions of IS1 to IS3 | Each fix | They pass. That of OT3 needs XFS, and was not run. |
+| 3,000 new seeds, from 12,000,000 | 1a3c6181 | None fails. They miss 18 of the 159 probes. 20,000 were not run. |
+| `twinstore-lab demo`, and `drill site-failover` | 71836a06 | The demo and all seven scenarios pass, once. So did the seven of `controller-loss`, on an earlier commit. |
+| Three testers of the product, and six of the fixes | Various | Their finds are in the table above. No tester has tried the fixes of LD12, WA16, WA17 and OT10. |
+| [Second reading](measurements/changed-tests-since-2a4a9488.md) of the changed tests | | Several became weaker, and still are. |
+
+Not run since 0.3.0: separate machines, the planted bugs, sanitizers, fuzzers, etcd 3.5, real Amazon S3 and the systemd steps. [The checks of 0.3.0](measurements/release-checks-0.3.0.md) have the earlier results.
 
 ## Figures
 
+They are those of 0.3.0; nothing was timed since. **The speed goals are missed.** Nothing has run with more than 111 GB.
+On one site that has also lost a node, 2,000 tx/s and 20,000 lookups a second are served, with 3 of 80,000 transactions failed. While that site rebuilds a disk group too, 0.2% and 7% fail.
 [performance.md](../docs/performance.md) and [scale.md](../docs/scale.md) have the methods and all runs. Bold marks a missed gate.
 
 | Measure | 160e5a6 | 0.3.0 | Gate |
@@ -26,48 +55,34 @@ On one site that has also lost a node, 2,000 tx/s and 20,000 lookups a second ar
 | [Device reads](measurements/density-gates.md) per present; absent key | 3.8; 1.9 | 1.0; 0.006 | 1.2; 0.1 |
 | Device bytes per photo byte: one machine; 48 | 12.7 | 4.43; **6.2** | 5 |
 | Statewide count against PostgreSQL, 1; 4 million rows | 70x | 1.6x; 2.6x | 3x |
-| Lines in `src/` | 67,400 | **92,600** | Fewer |
+| Lines in `src/` | 67,400 | **92,600; now 98,400** | Fewer |
 
 Two figures are **worse than before**, each across different machines:
 
 - The rebuild took 1.2x at 8b7a3c1. The [link window and the repair threads' pauses](decisions/repair-latency.md) came afterwards, and are suspected. They did not bring p99 to its gate on separate machines.
 - Zipf keys reach 880 tx/s, against 1,800 in 0.2.0. In three alternating runs at 1,200 tx/s, 5786da36 was no better than the release, so the cause is older. It was not found.
 
-## Checks
-
-| Check | Code | Result |
-|---|---|---|
-| 20,000 new seeds, from 11,000,000 | 578c06ea | None fails. They reach 142 of the 156 probes. |
-| [Independent history check](measurements/promise-check-0.3.0.md) and the chaos drill | 578c06ea | 96 runs and 187,691 commits: no loss, no wrong answer. 32 more runs with 70,261 commits pass on the final code, b1ecf4fe. |
-| Histories on 48 machines | 5786da36 | 120 histories with 3.5 million commits pass. |
-| [Reproduction scripts](measurements/release-checks-0.3.0.md), 17 of them adapted | b1ecf4fe | 164 of 169 pass. Three show U9 and U14. Two failed on shared CPUs and passed with more: a partial cut (F29), and hard disks (5 of 850 requests). |
-| `twinstore-lab demo`, and `drill site-failover` | b1ecf4fe | The demo and six of seven scenarios pass, and all histories are valid. **`power-loss` failed its 99%** with 96.9%; it was overloaded before its fault, beside other labs. The same seed passed on a quieter machine. |
-| Planted bugs; sanitizers | 5786da36 to 5636e292 | All 185 are detected. TSan found one race, which is fixed. Some suites and the fuzzers were not run. |
-| [Second reading](measurements/changed-tests-since-5786da36.md) of the changes and tests since 5786da36 | | Four ways to fork the cluster map with one rolled-back controller were found, of which the first fix had introduced one. All are fixed with tests. |
-| [The manual, tried from the package](measurements/manual-trial.md) | | About 70 passages were rewritten. The package lacked the lab and the clients, and has them now. |
-| `make test` beside other work, at a load average of 190 | 0c7ef567 | Two tests failed. One fixture did not keep its ports, which is fixed. `MemoryLimitTest` gets `unavailable` when its nodes are starved of CPU, also at 5786da36; that is not fixed. |
-
-Real Amazon S3, the systemd steps and `apt install` were not run. `make test` runs etcd 3.4 only, and takes 11 to 13 minutes with its build, against a goal of 10.
-
 ## Gates that do not hold
 
 | Subject | State |
 |---|---|
-| Exactly once and losses | All hold, except that `src/` grew as a whole. |
+| Losses | K1, K2 and K4 are open. The simulator still lacks the faults that hid LD1 to LD7, except the frame limit, so those have directed tests only. |
+| The quorum | The commands are checked exhaustively. Concurrent recoveries, revoked controllers and the start policy have enumerated schedules only. K26, U11 and U14 are open. |
 | Partial failures and overload | [The sweep](measurements/partial-failure-gates.md) passes at the 16 levels that were run. Goodput, retry storms and F26, F27 and F29 are open. Detection and admission have more constants than before, not fewer. |
 | Commit rate | Two designs were measured. The [sequencer prototype](decisions/sequencer.md) has about twice the rate without failover, and would not reach 2.5x either. [The profile](decisions/commit-stalls.md) is flat, and the shared device stalls when its host lacks CPU. The partner commit stands beside the former path. |
 | Four nodes a site with 20,000 connections | Not shown: our machines allow too few open files. With 9,500, no request fails, and the whole run's p99 was 135 ms before the last overload changes and 260 ms after, in one run each. |
 | Dense storage | [The gates](measurements/density-gates.md) hold on one machine. Figures for 8 TB a node are extrapolated from 7.4 GB. U6 and a part of S7 are open. |
 | Recovery | The rebuild's time and p99, a slow machine (F28) and the restore's rate (B66) miss their gates on 48 machines. Rebuilds send chunks, not files. |
-| The manual | 60,000 words. It has a newcomer's path, but is not short. |
+| The manual | 62,000 words. It has a newcomer's path, but is not short. |
 
 ## Next
 
-1. Rebuild: measure the link window and `share_cpu()` each by itself on separate machines. Let the window test whether a decrease removes a delay (F28).
-2. Restore: write outcomes on the nodes, sorted by volume (B66).
-3. Find the loss on Zipf keys since 0.2.0.
-4. Latency under stolen CPUs. A commit passes about ten event loops and waits for each, so 5 stolen cores raised its median from 6 to over 20 ms.
-5. The start policy of etcd members took four patches for this release, and random schedules missed one of its forks. It needs an exhaustive model check.
+1. OT9 and F28: let one window test whether a decrease removes a delay. Then measure the link window and `share_cpu()` each by itself in a rebuild on separate machines.
+2. Time this code against 0.3.0, and renew the profile.
+3. Restore: write outcomes on the nodes, sorted by volume (B66).
+4. Find the loss on Zipf keys since 0.2.0.
+5. Latency under stolen CPUs. A commit passes about ten event loops and waits for each, so 5 stolen cores raised its median from 6 to over 20 ms.
+6. IS4 to IS8, the simulator's missing faults, and the weakened tests.
 
 ## Leads
 
@@ -82,3 +97,9 @@ Real Amazon S3, the systemd steps and `apt install` were not run. `make test` ru
 - When all disks slowed to 700 ms one group after another, commit logs stayed on one copy for at least 20 s (one run).
 - A token that may write a whole keyspace can abort another office's helper there, if that has the default outcome key.
 - For 27 hours after an upgrade, any unavailable volume can fail a helper.
+- Unconfirmed, from testers: a reused volume id may close a disk as diverged. A cut of only the controllers' port may give two active controllers. A lost offer may carry a lease with it. A rerun of `--with-configuration` may revive tokens.
+- `backup undo` hung once while another keyspace's volume was unavailable, with the command of 0.3.0.
+- Sixteen clients' Gets of 4 MB over two volumes used a fifth of the link, and 6 of 456 succeeded (one run). Paced reads during a rebuild were not tried.
+- One mixed cluster still showed `VOLUMES_DEGRADED` 14 s after its last fault.
+- The lab's power loss does not drop unsynced directory operations.
+- Unrelated changes move these simulated tests past their limits: `LookupPriorityTest.FloodOfLookups*`, `RebuildLoadTest.BatchWork*`, `SurgeTest`'s `OneCpuOf4NodesAt2x` and `SnapshotInstallTest.ReplayOutruns*`.
