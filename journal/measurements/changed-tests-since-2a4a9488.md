@@ -12,8 +12,8 @@ Model-written. Models that wrote none of the changes read the diffs of the exist
 | The cases that moved to `value_damage_test` | None covered the redundancy that the quarantine had protected. That hid LD10, which has tests now. | Closed |
 | `sim/exactly_once_model.cc`, `restore_operator.cc` | A rerun is not checked on the ranges of other jobs. That hid WA16, and also exempts restores that never finished. | Open |
 | `store_fault_model_test` | It no longer asserts that the marker is listed. | Open |
-| `FeedAsksNoSecondRemoteCopy*` | It no longer counts a large reply from a local copy, or one that is sent whole. | Open |
-| `LargeReadsOfCountersDoNotWait*` | As strict, but an earlier empty fragment would make it vacuous. It should require `total_bytes > 0`. | Open |
-| `QueuedReadReplyIsNotRepeated`, `LostReadReplyIsRepeated` | As strict for fragments. No test holds or drops a whole read reply any more. | Open |
+| `FeedAsksNoSecondRemoteCopy*` | It missed a large reply from a local copy, or one that is sent whole. It counts both now. | Closed |
+| `LargeReadsOfCountersDoNotWait*` | As strict, but an earlier empty fragment would have made it vacuous. It ignores those now. | Closed |
+| `QueuedReadReplyIsNotRepeated`, `LostReadReplyIsRepeated` | As strict for fragments. Two new cases hold and drop a whole reply. | Closed |
 
 Without a second reader: the confirmations that `RandomBlackoutTest` and `RandomFaultTest` accept, and the two tests that now call `mark_value_lost`.

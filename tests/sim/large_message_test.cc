@@ -228,6 +228,7 @@ TEST_F(SlowLinkReadTest, FeedAsksNoSecondRemoteCopyWhileAReplyArrives) {
   request.set_token(read_page().next_token());
   put_large_value();
   const auto count = count_paced_messages();
+  const auto whole_count = count_large_messages(Message::kChangeReadReply);
   int change_count = 0;
   for (int index = 0; index < 5; ++index) {
     const v1::ReadChangesResponse page = read_page();
@@ -235,7 +236,7 @@ TEST_F(SlowLinkReadTest, FeedAsksNoSecondRemoteCopyWhileAReplyArrives) {
     change_count += page.changes_size();
   }
   EXPECT_EQ(change_count, 1);
-  EXPECT_EQ(*count, 1);
+  EXPECT_EQ(*count + *whole_count, 1);
 }
 
 // N13: the replies have left their senders' queues, and wait in the network.
@@ -278,7 +279,7 @@ TEST_F(LargeMessageTest, LargeReadsOfCountersDoNotWaitBehindABatchReply) {
   request.add_keys(kKey);
   const auto is_batch_reply = [batch_id =
                                    std::make_shared<std::optional<uint64_t>>()](const Message& message) {
-    if (!message.has_message_fragment()) return false;
+    if (message.message_fragment().total_bytes() == 0) return false;
     if (!*batch_id) *batch_id = message.message_fragment().message_id();
     return *batch_id == message.message_fragment().message_id();
   };

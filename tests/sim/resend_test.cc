@@ -4,6 +4,10 @@
 namespace twinstore::sim {
 namespace {
 
+// Above and below the initial window of reads across the link.
+constexpr size_t kFragmentedValueBytes = 300'000;
+constexpr size_t kWholeValueBytes = 200'000;
+
 class ResendTest : public ScenarioTest {
  protected:
   // Commits one put, with a fault in place for 1.5 s. Returns how many messages of `kind` carried its value.
@@ -27,11 +31,12 @@ class ResendTest : public ScenarioTest {
   }
 
   // Reads a large record of another node, with a fault in place for 1.5 s. Returns the number of replies.
-  int count_read_replies(const std::function<FaultId()>& add_fault) {
+  int count_read_replies(size_t value_bytes, const std::function<FaultId()>& add_fault) {
     start_cluster(1);
-    EXPECT_TRUE(put_text(std::string(300'000, 'x')));
+    EXPECT_TRUE(put_text(std::string(value_bytes, 'x')));
     const auto reply_count = count_messages([](const Message& message) {
-      return message.has_message_fragment() && message.message_fragment().offset() == 0;
+      return message.has_read_reply() ||
+             (message.message_fragment().total_bytes() > 0 && message.message_fragment().offset() == 0);
     });
     const FaultId fault = add_fault();
     bool has_succeeded = false;
@@ -67,11 +72,21 @@ TEST_F(ResendTest, LostVoteIsRepeatedWithoutResend) {
 }
 
 TEST_F(ResendTest, QueuedReadReplyIsNotRepeated) {
-  EXPECT_EQ(count_read_replies([&] { return hold_messages(Message::kMessageFragment); }), 1);
+  EXPECT_EQ(
+      count_read_replies(kFragmentedValueBytes, [&] { return hold_messages(Message::kMessageFragment); }), 1);
+}
+
+TEST_F(ResendTest, QueuedWholeReadReplyIsNotRepeated) {
+  EXPECT_EQ(count_read_replies(kWholeValueBytes, [&] { return hold_messages(Message::kReadReply); }), 1);
 }
 
 TEST_F(ResendTest, LostReadReplyIsRepeated) {
-  EXPECT_GT(count_read_replies([&] { return drop_messages(Message::kMessageFragment); }), 1);
+  EXPECT_GT(
+      count_read_replies(kFragmentedValueBytes, [&] { return drop_messages(Message::kMessageFragment); }), 1);
+}
+
+TEST_F(ResendTest, LostWholeReadReplyIsRepeated) {
+  EXPECT_GT(count_read_replies(kWholeValueBytes, [&] { return drop_messages(Message::kReadReply); }), 1);
 }
 
 TEST_F(ResendTest, LostLockIsResent) {
