@@ -11,10 +11,10 @@ Model-written. This is unreleased work after 0.3.0. [known-issues.md](../docs/kn
 | Introduced by those fixes, and fixed | LD9 to LD12, WA15 to WA17, OT10, and a minimum window of IS3. LD9, LD10, LD12 and WA17 have remainders. |
 | **Introduced by those fixes, and open** | [OT9](bugs/bug-OT9-latency-rise-fails-large-reads.md): large reads fail after the link's latency rises. After a cancelled `disk add`, a node may not roll back to 0.3.0 (WA17). The command of 0.3.0 cannot repeat a restore, and its message wrongly advises a rerun. |
 | **Open losses** | K1, K2, K4; LD9 with a wrong clock; LD10's gaps, by reading; E3, B46 and K3, not attempted |
-| Open wrong answers | K6, WA13 after a minute, WA14 |
+| Open wrong answers | A temporary `data_loss` for a value in a syncing copy's log (LD10, introduced by the fix of LD1), K6, WA13 after a minute, WA14 |
 | Open otherwise | SE5, IS4 to IS8, OT1 to OT4, OT8, K26, U11, U14, and the rest of known-issues.md, most of which was not reached |
 
-`tests/known_issues/scripts.txt` names the open bugs that have a script; K4 has a unit test. IS7, WA14, F26 to F29, the remainders of LD9, LD10, LD12 and WA17, and many older bugs have no test.
+`tests/known_issues/scripts.txt` names the open bugs that have a script; K4 has a unit test. IS7, WA14, F26 to F29, the remainders of LD9, LD12 and WA17, LD10's emptied disk, and many older bugs have no test.
 
 The fixes' costs are in the [changelog](../CHANGELOG.md#costs). None was measured with alternating runs on a quiet machine, and the profile for PGO predates them.
 
@@ -26,6 +26,7 @@ The fixes' costs are in the [changelog](../CHANGELOG.md#costs). None was measure
 | The reproductions of IS1 to IS3 | Each fix | They pass. That of OT3 needs XFS, and was not run. |
 | 3,000 new seeds, from 12,000,000 | 1a3c6181 | None fails. They miss 18 of the 159 probes. 20,000 were not run. |
 | `twinstore-lab demo`, and `drill site-failover` | 71836a06 | The demo and all seven scenarios pass, once. So did the seven of `controller-loss`, on an earlier commit. |
+| Independent history check, with an upgrade from 0.3.0, a rollback and a second upgrade | c26a9008, the last change of `src/` | 13 runs and 93,574 commits, each with 25 to 45 s of faults: no violation. |
 | Three testers of the product, and six of the fixes | Various | Their finds are in the table above. No tester has tried the fixes of LD12, WA16, WA17 and OT10. |
 | [Second reading](measurements/changed-tests-since-2a4a9488.md) of the changed tests | | Several became weaker, and still are. |
 
@@ -101,5 +102,7 @@ Two figures are **worse than before**, each across different machines:
 - `backup undo` hung once while another keyspace's volume was unavailable, with the command of 0.3.0.
 - Sixteen clients' Gets of 4 MB over two volumes used a fifth of the link, and 6 of 456 succeeded (one run). Paced reads during a rebuild were not tried.
 - One mixed cluster still showed `VOLUMES_DEGRADED` 14 s after its last fault.
+- An interrupted restore of one backup, followed by a restore of another with `--at` at the same moment, is a new job. It reverts later writes in finished keyspaces, as the manual allows (one run).
+- Not tried: an emptied disk whose data returns, and damaged values in a mixed cluster after the last fix.
 - The lab's power loss does not drop unsynced directory operations.
 - Unrelated changes move these simulated tests past their limits: `LookupPriorityTest.FloodOfLookups*`, `RebuildLoadTest.BatchWork*`, `SurgeTest`'s `OneCpuOf4NodesAt2x` and `SnapshotInstallTest.ReplayOutruns*`.
