@@ -137,6 +137,9 @@ class CellDatabase {
   // See DiskStore.
   Result<CellValue> read_intact_value(const DamagedValue& value);
   Result<> repair_value(VolumeId volume, const std::string& key, std::string_view cell);
+  // Adds `finding` to the DamagedValueSet, unless the cell in `space` no longer has its extent, as after a
+  // repair. Returns whether the cell has it. See DamagedValueSet for `is_awaited`.
+  Result<bool> record_finding(CellSpace space, const ValueFinding& finding, bool is_awaited = false);
   // Forgets the finding if its cell was overwritten or deleted.
   Result<> recheck_finding(const ValueFinding& finding);
 

@@ -208,7 +208,7 @@ Result<IngestResult> CellIngester::ingest_files() {
     progress_.discard_buffered();
     return IngestResult();
   }
-  for (const ValueFinding& finding : findings) database_.get_values().get_damage().add_finding(finding);
+  for (const ValueFinding& finding : findings) TWINSTORE_TRY_IO(database_.record_finding(space_, finding));
   ingested_bytes_ += files->byte_count;
   return progress_.mark_durable();
 }

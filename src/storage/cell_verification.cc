@@ -171,11 +171,16 @@ Result<> find_suspect_extents(CellDatabase& database, CellSpace space, std::span
 Result<std::vector<ValueFinding>> confirm_value_damage(CellDatabase& database, CellSpace space,
                                                        const std::set<ValueExtent>& suspects) {
   const ReadPins::Pin pin(database.get_read_pins(), space);
-  auto findings =
+  const auto findings =
       reread_values(database, space, *database.create_cursor(space, get_tag_range(kValueIndexTag)), suspects);
   TWINSTORE_TRY_IO(database.check_result(findings));
-  for (const ValueFinding& finding : *findings) database.get_values().get_damage().add_finding(finding);
-  return findings;
+  std::vector<ValueFinding> confirmed;
+  for (const ValueFinding& finding : *findings) {
+    const Result<bool> is_damaged = database.record_finding(space, finding);
+    TWINSTORE_TRY_IO(is_damaged);
+    if (*is_damaged) confirmed.push_back(finding);
+  }
+  return confirmed;
 }
 
 Result<std::vector<ValueFinding>> verify_value_file(CellDatabase& database, CellSpace space,

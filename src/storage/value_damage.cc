@@ -17,13 +17,19 @@ std::string ValueFinding::describe() const {
   return fmt::format("the value of key {:?} in volume {} is damaged: {}", key, volume, cause);
 }
 
-void DamagedValueSet::add_finding(const ValueFinding& finding, bool is_awaited) {
+void DamagedValueSet::add_finding(const ValueFinding& finding) {
+  try_add_finding(finding, false, std::nullopt);
+}
+
+bool DamagedValueSet::try_add_finding(const ValueFinding& finding, bool is_awaited,
+                                      std::optional<uint64_t> removal_count) {
   const DamagedValue value = finding.get_value();
   const auto now = SteadyClock::now();
   std::unique_lock lock(mutex_);
+  if (removal_count && *removal_count != removal_count_) return false;
   if (entries_.size() >= (is_awaited ? 2 : 1) * kMaxEntryCount && !entries_.contains(value)) {
     is_audit_requested_ = true;
-    return;
+    return true;
   }
   const auto [item, is_new] = entries_.try_emplace(value, Entry{.finding_time = now});
   Entry& entry = item->second;
@@ -36,6 +42,7 @@ void DamagedValueSet::add_finding(const ValueFinding& finding, bool is_awaited) 
   }
   lock.unlock();
   if (is_new) spdlog::error("{}", finding.describe());
+  return true;
 }
 
 void DamagedValueSet::set_due_time(const DamagedValue& value, Entry& entry,
@@ -49,6 +56,12 @@ void DamagedValueSet::remove_value(const DamagedValue& value) {
   if (const auto removed = entries_.extract(value)) schedule_.erase({removed.mapped().due_time, value});
   unrepaired_values_.erase(value);
   lost_values_.erase(value);
+  ++removal_count_;
+}
+
+uint64_t DamagedValueSet::get_removal_count() const {
+  const std::lock_guard lock(mutex_);
+  return removal_count_;
 }
 
 void DamagedValueSet::mark_value_lost(const DamagedValue& value) {

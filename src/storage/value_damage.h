@@ -26,9 +26,14 @@ struct ValueFinding {
 // The damaged values that one disk is known to have. It is kept only in memory. Thread-safe.
 class DamagedValueSet {
  public:
-  // With `is_awaited`, a read needs the value. Otherwise a full set ignores the finding.
-  void add_finding(const ValueFinding& finding, bool is_awaited = false);
+  // The caller excludes a concurrent repair. A full set ignores the finding.
+  void add_finding(const ValueFinding& finding);
+  // Returns false and adds nothing if get_removal_count() differs from `removal_count`. With `is_awaited`, a
+  // read needs the value, and the set's capacity is larger.
+  bool try_add_finding(const ValueFinding& finding, bool is_awaited, std::optional<uint64_t> removal_count);
   void remove_value(const DamagedValue& value);
+  // The number of calls of remove_value().
+  [[nodiscard]] uint64_t get_removal_count() const;
   // See DiskStore.
   void mark_value_lost(const DamagedValue& value);
   [[nodiscard]] bool is_value_lost(VolumeId volume, const std::string& key) const;
@@ -74,6 +79,7 @@ class DamagedValueSet {
   std::set<DamagedValue> unrepaired_values_;
   // A subset of the keys of `entries_`.
   std::set<DamagedValue> lost_values_;
+  uint64_t removal_count_ = 0;
   bool is_audit_requested_ = false;
 };
 

@@ -16,21 +16,37 @@ Result<ValueExtent> CellDatabase::find_extent(CellSpace space, std::string_view 
   return reference ? reference->extent : ValueExtent();
 }
 
+// A repair replaces the extent and then removes the finding. So an unchanged removal count shows that a
+// repair after the lookup has yet to remove it. A lock would let a thread of low priority delay writes.
+Result<bool> CellDatabase::record_finding(CellSpace space, const ValueFinding& finding, bool is_awaited) {
+  DamagedValueSet& damage = values_.get_damage();
+  while (true) {
+    const uint64_t removal_count = damage.get_removal_count();
+    const auto extent = find_extent(space, finding.key);
+    TWINSTORE_TRY_IO(extent);
+    if (*extent != finding.extent) return false;
+    if (damage.try_add_finding(finding, is_awaited, removal_count)) return true;
+  }
+}
+
 Result<std::string> CellDatabase::reread_value(CellSpace space, std::string_view key,
                                                const ValueReference& reference, bool is_awaited) {
-  // The reader's snapshot may precede a repair.
-  const auto latest = find_extent(space, key);
-  TWINSTORE_TRY_IO(latest);
-  const bool is_live = latest->checksum == reference.extent.checksum;
-  const ValueExtent extent = is_live ? *latest : reference.extent;
-  ValueReader reader(values_.get_directory(), space);
-  const Result<std::string_view> value = reader.read_uncached(extent);
-  if (value) return std::string(*value);
-  if (value.error().code != ErrorCode::kDataLoss) return tl::unexpected(value.error());
-  if (is_live)
-    values_.get_damage().add_finding({space.volume, std::string(key), extent, value.error().message},
-                                     is_awaited);
-  return make_placeholder(reference);
+  while (true) {
+    // The reader's snapshot may precede a repair.
+    const auto latest = find_extent(space, key);
+    TWINSTORE_TRY_IO(latest);
+    const bool is_live = latest->checksum == reference.extent.checksum;
+    const ValueExtent extent = is_live ? *latest : reference.extent;
+    ValueReader reader(values_.get_directory(), space);
+    const Result<std::string_view> value = reader.read_uncached(extent);
+    if (value) return std::string(*value);
+    if (value.error().code != ErrorCode::kDataLoss) return tl::unexpected(value.error());
+    if (!is_live) return make_placeholder(reference);
+    const Result<bool> is_damaged =
+        record_finding(space, {space.volume, std::string(key), extent, value.error().message}, is_awaited);
+    TWINSTORE_TRY_IO(is_damaged);
+    if (*is_damaged) return make_placeholder(reference);
+  }
 }
 
 Result<> CellDatabase::resolve_reference(ValueReader& reader, std::string_view key, std::string& stored) {
@@ -90,14 +106,22 @@ Result<> CellDatabase::repair_value(VolumeId volume, const std::string& key, std
 }
 
 Result<> CellDatabase::recheck_finding(const ValueFinding& finding) {
-  for (const std::shared_ptr<Generation>& generation : generations_->list_generations(finding.volume)) {
-    const CellSpace space = generation->get_id().space;
-    const auto extent = find_extent(space, finding.key);
-    TWINSTORE_TRY_IO(extent);
-    if (extent->checksum == finding.extent.checksum) return {};
-  }
-  values_.get_damage().remove_value(finding.get_value());
-  return {};
+  const auto is_value_live = [&]() -> Result<bool> {
+    for (const std::shared_ptr<Generation>& generation : generations_->list_generations(finding.volume)) {
+      const auto extent = find_extent(generation->get_id().space, finding.key);
+      TWINSTORE_TRY_IO(extent);
+      if (extent->checksum == finding.extent.checksum) return true;
+    }
+    return false;
+  };
+  return is_value_live().and_then([&](bool was_live) -> Result<> {
+    if (was_live) return {};
+    // A copy of the volume may be writing the value's placeholder, whose finding must remain.
+    const std::lock_guard lock(write_mutex_);
+    return is_value_live().map([&](bool is_live) {
+      if (!is_live) values_.get_damage().remove_value(finding.get_value());
+    });
+  });
 }
 
 }  // namespace twinstore

@@ -10,6 +10,7 @@
 
 #include "common/files.h"
 #include "tests/storage/database_fixture.h"
+#include "tests/storage/read_hook.h"
 
 namespace {
 
@@ -31,6 +32,7 @@ std::atomic<off_t> unstable_end = 0;
 extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   static const auto read_file = reinterpret_cast<decltype(&pread)>(dlsym(RTLD_NEXT, "pread"));
   const ssize_t count = read_file(descriptor, buffer, size, offset);
+  if (twinstore::read_hook) twinstore::read_hook();
   if (count > 0 && remaining_read_count-- == 0)
     static_cast<char*>(buffer)[flipped_offset < count ? flipped_offset.load() : count / 2] ^= flipped_mask;
   struct stat attributes{};
