@@ -16,10 +16,18 @@ Model-written. Found by a model-written tester. A regression of the [LD1](bug-LD
 - If the only intact copy may be on a dead disk, the rebuild waits for `disk declare-lost`, or until the record is overwritten. It copies the chunks since its last durable key again in each attempt.
 - Reports name no volume, so all volumes of the disk keep their stale copies, also during the verification after an upgrade.
 
-**Limits, by reading.**
+**Answers that were no evidence.** The first fix counted every answer. A model-written tester showed the first of these cases; the others come from reading.
 
-- The answer of an emptied disk counts, although its earlier data could return.
-- A copy answers from its cells, so it lacks a value that is only in the unapplied part of its log.
-- A disk tracks at most 65,536 damaged values. With more lost ones, no rebuild from it finishes until some are overwritten.
+| Case | Now |
+|---|---|
+| A syncing copy has the value only in its unapplied log, or in its write buffer. A Get failed with `data_loss`, and a later snapshot could have skipped the entry for good. | `IntactValueFinder` searches both. It reads each unapplied entry once, into an index by checksum that it keeps for a minute. |
+| The disk started on an empty mount point, or rolled back, and its data may return. | Its answer counts once it has been in sync again, or after `disk declare-lost`. |
+| The disk has yet to fork the copy from its parent's cells. It has no test. | It does not answer. |
 
-**Tests.** `ValueDamageTest.NoPlaceholderIsExportedWhileAnotherCopyMayHaveTheValue` and `tests/regression/rebuild_keeps_only_intact_value.py`. `PendingRepairPlanningTest` has the controller's rule.
+Ignoring the answers of syncing copies was rejected: their rebuild waits for the verdict, which would wait for the rebuild.
+The map does not record which volumes an emptied disk had. So any disk whose earlier data was never declared lost delays the verdict while it receives its first copy of the volume, and the rebuild then needs an operator.
+
+**Limits.** A disk tracks at most 65,536 damaged values. With more lost ones, no rebuild from it finishes until some are overwritten. The search omits log entries of disk format 2.
+
+**Tests.** `ValueDamageTest.NoPlaceholderIsExportedWhileAnotherCopyMayHaveTheValue`, `IntactValueFinderTest`, and `PendingRepairPlanningTest` for the controller's rule.
+In `tests/regression/`: `rebuild_keeps_only_intact_value.py`, `value_in_syncing_log_is_reported_lost.py` and `emptied_disk_keeps_value_repairable.py`.

@@ -14,7 +14,4 @@ Model-written. Found by a model-written tester. A regression of the [LD1](bug-LD
 
 **Costs.** Every copy answers a fetch with the value, so a repair sends it up to three times, at batch priority. All volumes of the disk change their owner, since reports name no volume.
 
-**Remains, under LD10.** `read_intact_value` searches only cells, and `is_value_lost` counts the answer of a syncing member with unapplied entries. After `disk declare-lost`, a Get can therefore fail with `data_loss` for some seconds, until that member repairs the owner.
-A model-written tester showed it in 3 of 3 runs: `tests/known_issues/value_in_syncing_log_is_reported_lost.py`.
-
 **Tests.** `tests/regression/many_damaged_values_are_repaired.py` and `PendingRepairPlanningTest`.

@@ -18,6 +18,7 @@ The rule: damage can remove any one record, so the absence of a record must not 
 | `attach_disk` deletes scratch volumes | Nothing | Right. They hold changes of snapshots, which end with the process. |
 | `RetainedLogs::apply_map` drops an image in memory | The disk among the log's copies | Right. The map states that, and the disk's files stay. |
 | A misforked copy is rebuilt | Nothing | Right. Foreign records prove it wrong, and its cells stay until the snapshot is durable. |
+| `ValueRepairer::is_value_lost` | The value in the cells of a syncing or emptied copy | **Wrong; fixed** ([LD10](../bugs/bug-LD10-rebuild-spreads-placeholder.md)). |
 | `try_delete_copy`, and the evidence of `accept-loss` and `disk replace` | The disk in the map | See LD6 and LD7. |
 
 ## Files

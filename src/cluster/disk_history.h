@@ -42,6 +42,10 @@ void reset_disk(const ClusterMap& map, wire::DiskInfo& disk, uint64_t write_coun
 // Whether data that has had each of `uuids` was replaced or declared lost. It was not if the map knows it
 // under a UUID that is not fenced, because fencing a UUID fences all its predecessors.
 bool is_data_fenced(const wire::DiskInfo& disk, std::span<const std::string> uuids);
+// Whether the data that `disk` had at some revision is kAbsent.
+inline bool has_absent_data(const wire::DiskInfo& disk) {
+  return disk.lost_before_revision() < disk.trusted_since_revision();
+}
 // Marks all kAbsent data as kLost, and fences its UUIDs.
 void fence_absent_data(wire::DiskInfo& disk);
 // The entry of `fenced_uuids` that stands for all UUIDs whose registration the forced recovery in

@@ -390,7 +390,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
     if (view.disks[id].condition < DiskCondition::kCutOff) {
       change.response.add_evidence(fmt::format("disk {}: {}", disk.name(), view.disks[id].reason));
       fence_disk(row, "declared lost");
-    } else if (disk.lost_before_revision() < disk.trusted_since_revision()) {
+    } else if (has_absent_data(disk)) {
       change.response.add_evidence(
           fmt::format("disk {}: stays in use; only the data that it had before map revision {}, and no "
                       "longer has, is lost",

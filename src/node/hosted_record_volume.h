@@ -7,6 +7,7 @@
 #include "scan/snapshot_sender.h"
 #include "scan/unrecorded_scrubs.h"
 #include "transaction/gap_filler.h"
+#include "transaction/intact_value_finder.h"
 #include "transaction/read_only_owner.h"
 #include "transaction/takeover_barrier.h"
 #include "transaction/volume_owner.h"
@@ -63,6 +64,7 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   void handle_scan_read(NodeId sender, const wire::ScanRead& read);
   void handle_copy_read(NodeId sender, wire::CopyRead& read);
   void handle_snapshot_transfer(const wire::SnapshotTransfer& transfer);
+  [[nodiscard]] IntactValueFinder& get_value_finder() { return value_finder_; }
   // For a copy that was just forked from `parent`: takes over its part in the scrubs that the map lacks.
   void inherit_verdicts(const HostedRecordVolume& parent) {
     scrub_before_verdict_ = parent.scrub_before_verdict_;
@@ -94,6 +96,7 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   SnapshotReceiver snapshot_receiver_{get_node(), get_replication().get_replica(),
                                       get_state().get_snapshots(), services_.snapshot_leases,
                                       services_.scratch_ids};
+  IntactValueFinder value_finder_{get_node().runtime, get_replication().get_replica()};
   // The latest in which this copy was named the owner.
   Tenure tenure_{};
   // That tenure's barrier has passed, and its mirror does not serve yet.

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "cluster/disk_history.h"
+#include "transaction/intact_value_finder.h"
+
 namespace twinstore {
 namespace {
 
@@ -44,18 +47,24 @@ void ValueRepairer::send_requests(DiskId disk, DiskStore& store) {
   }
 }
 
+void ValueRepairer::handle_request(NodeId sender, wire::ValueRepair request) {
+  // A disk that has yet to fork the copy cannot tell whether it has the value.
+  IntactValueFinder* finder = lookup_finder_(request.volume(), request.source_disk());
+  if (finder == nullptr) return;
+  DamagedValue value{request.volume(), request.key(), request.checksum()};
+  finder->find_value(std::move(value),
+                     lifetime_.bind([this, sender, reply = std::move(request)](CellValue cell) mutable {
+                       reply.set_cell(std::move(cell).value_or(""));
+                       send_message(sender, std::move(reply));
+                     }));
+}
+
 void ValueRepairer::handle_message(NodeId sender, wire::ValueRepair repair) {
-  const auto disk = disks_.find(repair.has_cell() ? repair.target_disk() : repair.source_disk());
+  if (!repair.has_cell()) return handle_request(sender, std::move(repair));
+  const auto disk = disks_.find(repair.target_disk());
   if (disk == disks_.end()) return;
   DiskStore& store = disk->second.store;
-  DamagedValue value{repair.volume(), repair.key(), repair.checksum()};
-  if (!repair.has_cell()) {
-    return store.read_intact_value(
-        std::move(value), lifetime_.bind([this, sender, repair = std::move(repair)](CellValue cell) mutable {
-          repair.set_cell(std::move(cell).value_or(""));
-          send_message(sender, std::move(repair));
-        }));
-  }
+  const DamagedValue value{repair.volume(), repair.key(), repair.checksum()};
   const bool has_value = !repair.cell().empty();
   if (has_value) store.repair_value(value.volume, value.key, std::move(*repair.mutable_cell()));
   std::map<DamagedValue, Fetch>& fetches = fetches_[repair.target_disk()];
@@ -75,7 +84,9 @@ bool ValueRepairer::is_value_lost(VolumeId volume, const Fetch& fetch) const {
   const wire::VolumeInfo* info = context_.map.find_volume(volume);
   return info != nullptr && std::ranges::all_of(get_copy_disks(*info), [&](DiskId disk) {
            const wire::DiskInfo* row = context_.map.find_disk(disk);
-           return fetch.lacking_disks.contains(disk) || row == nullptr || is_fenced(*row, row->uuid());
+           if (row == nullptr || is_fenced(*row, row->uuid())) return true;
+           return fetch.lacking_disks.contains(disk) &&
+                  (!has_absent_data(*row) || get_last_full_epoch(*row, *info) != 0);
          });
 }
 

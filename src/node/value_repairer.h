@@ -7,14 +7,20 @@
 
 namespace twinstore {
 
+class IntactValueFinder;
+
 // Fetches the damaged values of this node's disks from the other copies of their volumes, and answers the
 // same requests of other nodes. A value's checksum covers its version, so any copy may supply it, even an
 // outdated one.
 class ValueRepairer {
  public:
+  // Returns null if the disk has no copy of the volume.
+  using FinderLookup = std::function<IntactValueFinder*(VolumeId, DiskId)>;
+
   // `disks` are the attached ones.
-  ValueRepairer(const NodeContext& context, const std::map<DiskId, LocalDisk>& disks)
-      : context_(context), disks_(disks) {}
+  ValueRepairer(const NodeContext& context, const std::map<DiskId, LocalDisk>& disks,
+                FinderLookup lookup_finder)
+      : context_(context), disks_(disks), lookup_finder_(std::move(lookup_finder)) {}
 
   void handle_message(NodeId sender, wire::ValueRepair repair);
   void tick();
@@ -28,12 +34,15 @@ class ValueRepairer {
   };
 
   void send_requests(DiskId disk, DiskStore& store);
-  // Whether each copy of `volume` has replied to `fetch` without the value, or was declared lost.
+  void handle_request(NodeId sender, wire::ValueRepair request);
+  // Whether each copy of `volume` has replied to `fetch` without the value, or was declared lost. The reply
+  // of a disk that was emptied or rolled back says nothing about its earlier data.
   [[nodiscard]] bool is_value_lost(VolumeId volume, const Fetch& fetch) const;
   void send_message(NodeId node, wire::ValueRepair repair) const;
 
   const NodeContext& context_;
   const std::map<DiskId, LocalDisk>& disks_;
+  const FinderLookup lookup_finder_;
   // By the damaged disk.
   std::map<DiskId, std::map<DamagedValue, Fetch>> fetches_;
   Lifetime lifetime_;

@@ -299,6 +299,11 @@ bool VolumeHost::can_skip_fork(VolumeId parent, DiskId disk) const {
          std::ranges::all_of(list_dependent_volumes(parent, disk), is_served_elsewhere);
 }
 
+IntactValueFinder* VolumeHost::find_value_finder(VolumeId volume, DiskId disk) {
+  HostedRecordVolume* copy = as_record_volume(volume, find_copy(volume, disk));
+  return copy == nullptr ? nullptr : &copy->get_value_finder();
+}
+
 void VolumeHost::start_forks() { forks_.start_forks(std::bind_front(&VolumeHost::can_skip_fork, this)); }
 
 void VolumeHost::finish_fork(VolumeId parent, DiskId disk, const StoredVolume& child) {

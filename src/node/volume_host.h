@@ -88,6 +88,7 @@ class VolumeHost final : public DiskSet::Listener {
   void schedule_lease_release();
   // Like find_owner(), for an event that may start a timer.
   HostedVolume* activate_owner(VolumeId volume);
+  IntactValueFinder* find_value_finder(VolumeId volume, DiskId disk);
   void sweep_copies();
   void report_copy_if_waiting(HostedVolume& copy, wire::NodeReport& report) const;
   void fill_inventory(DiskId disk, wire::DiskInventory& inventory);
@@ -113,7 +114,7 @@ class VolumeHost final : public DiskSet::Listener {
   // restores them, or a new volume with the same id gets a copy on that disk.
   std::map<DiskId, std::map<VolumeId, StoredVolume>> unknown_volumes_;
   RetainedLogs retained_logs_{context_};
-  ValueRepairer value_repairer_{context_, disks_};
+  ValueRepairer value_repairer_{context_, disks_, std::bind_front(&VolumeHost::find_value_finder, this)};
   // After the copies, whose replicas it uses.
   VolumeForks forks_{context_, std::bind_front(&VolumeHost::finish_fork, this)};
   // That of the map's splits at the last apply_map().

@@ -1,6 +1,8 @@
 # Each script reproduces a fixed bug on a lab cluster. It runs once, or once with each option in SCRIPT_options.
 set(full_directory_blocks_follower_options blocks inodes)
 
+set(emptied_disk_keeps_value_repairable_options remount declare-lost)
+
 set(mixed_load_fills_disks_options seed-1)
 
 set(outvoted_copy_answers_options cut-off owner-change)

@@ -5,40 +5,17 @@ An older corrupted value stalls the rebuild. With --control, only that one is co
 
 import os
 import random
-import re
 import signal
 import time
-from pathlib import Path
 
 from lab_fixture import IS_CONTROL, Lab, get_disk_names, make_put, run_script, wait_until
+from value_faults import SMALL_LOG_OPTIONS, corrupt_value, declare_disk_lost, trim_log
 
-OPTIONS = (
-    "--nodes-per-site 2 --disk-groups 2 --disks-per-node 1 --volumes 1 --write-buffer-mib 1 --log-retention-mib 2 "
-    "--copies-per-site 1"
-)
 KEY = "south/photo/2"
 
 
-def find_value(lab: Lab, disk: str, text: str) -> list[tuple[Path, int]]:
-    paths = lab.get_disk_directory(disk).glob("**/*.values")
-    return [(path, offset) for path in paths if (offset := path.read_bytes().find(text[:200].encode())) >= 0]
-
-
-def corrupt_value(lab: Lab, disk: str, text: str) -> None:
-    for path, offset in wait_until(lambda: find_value(lab, disk, text), f"{disk} has the value"):
-        with path.open("r+b") as file:
-            file.seek(offset)
-            file.write(bytes([ord(text[0]) ^ 1]))
-
-
-def trim_log(lab: Lab, prefix: str) -> None:
-    for batch in range(20):
-        lab.commit_mutations(*(make_put(f"{prefix}{batch}-{index}", random.randbytes(4000)) for index in range(100)))
-    time.sleep(3)
-
-
 def check_reads() -> bool:
-    with Lab(OPTIONS, spreads_requests=True) as lab:
+    with Lab(SMALL_LOG_OPTIONS, spreads_requests=True) as lab:
         old_text, text = (random.randbytes(6000).hex() for _ in range(2))
         wait_until(lambda: lab.get_status()["health"] == "HEALTH_OK", "the cluster is healthy")
         volume = lab.list_volumes("south")[0]
@@ -55,9 +32,7 @@ def check_reads() -> bool:
             corrupt_value(lab, owner, text)
         time.sleep(2)
         trim_log(lab, "south/other/")
-        evidence = lab.run_cli_command("disk", "declare-lost", other_disk)
-        confirmation_code = re.search(r"--confirm (\w+)", evidence.stdout + evidence.stderr)[1]
-        lab.require_command("disk", "declare-lost", other_disk, "--confirm", confirmation_code)
+        declare_disk_lost(lab, other_disk)
 
         def get_final_code() -> str | None:
             code = lab.send_request(owner.rpartition("-")[0], "Get", {"keys": [KEY]}, timeout_ms=5_000).code
