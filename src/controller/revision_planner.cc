@@ -228,6 +228,16 @@ std::vector<VolumeId> list_deferred_failbacks(const ClusterMap& map, const Clust
   return volumes;
 }
 
+// Moves for balance would take disk and CPU time from such a repair.
+bool is_restoring_redundancy(const ClusterMap& map) {
+  return std::ranges::any_of(map.get_volumes() | std::views::values, [](const wire::VolumeInfo& volume) {
+    return volume.degraded_since_seconds() != 0 &&
+           std::ranges::any_of(volume.config().members(), [](const wire::Member& member) {
+             return !member.is_in_sync() && !member.is_log_only();
+           });
+  });
+}
+
 // Commit logs come first, since the choice of owners depends on them. Of the copies that wait for a disk's
 // slot (Q2), the one with the largest unfinished snapshot needs the least room and frees the most.
 std::vector<VolumeId> list_planning_order(const PlanContext& context) {
@@ -295,7 +305,8 @@ wire::MapUpdate plan_revision(const ClusterMap& map, const ClusterView& view, co
   const size_t budget =
       options.may_move ? std::max(kMinMoveBatchCount, map.get_volumes().size() / kMoveBatchDivisor) : 0;
   PlanContext context{map, view, make_placement(map, view), options.wall_micros, budget, budget};
-  if (options.may_rebalance) context.balancer.emplace(map, view, context.placement);
+  if (options.may_rebalance && !is_restoring_redundancy(map))
+    context.balancer.emplace(map, view, context.placement);
   if (options.may_move) {
     context.node_join_budget = kNodeJoinBatchCount;
     context.trial_join_budget = view.is_trial_paused ? 0 : 1 + map.get_volumes().size() / kTrialStepCount;
