@@ -36,6 +36,7 @@ void FetchServer::tick() {
   streams_.remove_if([](const ChunkStream& stream) { return stream.is_unused(); });
   const Time now = context_.runtime.now();
   for (auto& [id, read] : active_reads_) {
+    context_.pacer.record_read_delay(now - read.start_time);
     if (now < read.notice_time) continue;
     // A hung disk lets the fetch time out, so that the requester tries another source.
     const DiskHealth health = replica_.get_disk().store.get_health();
@@ -47,7 +48,8 @@ void FetchServer::tick() {
 }
 
 void FetchServer::send_reply(NodeId requester, const wire::Fetch& fetch, wire::PeerMessage reply) {
-  active_reads_.erase(fetch.fetch_id());
+  if (const auto read = active_reads_.extract(fetch.fetch_id()))
+    context_.pacer.record_read_delay(context_.runtime.now() - read.mapped().start_time);
   send_fetch_reply(context_, requester, fetch, std::move(reply));
 }
 
@@ -65,7 +67,8 @@ void send_fetch_reply(const NodeContext& context, NodeId requester, const wire::
 
 void FetchServer::handle_fetch(NodeId requester, const wire::Fetch& fetch) {
   const WorkClass work_class = fetch.is_urgent() ? WorkClass::kCounter : WorkClass::kResync;
-  active_reads_[fetch.fetch_id()] = {requester, fetch, context_.runtime.now() + kPendingNoticeInterval};
+  const Time now = context_.runtime.now();
+  active_reads_[fetch.fetch_id()] = {requester, fetch, now, now + kPendingNoticeInterval};
   if (fetch.has_entries()) {
     serve_entries(requester, fetch, work_class);
   } else if (replica_.get_applied().index < fetch.snapshot().minimum_index() ||

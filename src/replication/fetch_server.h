@@ -23,6 +23,7 @@ class FetchServer {
   struct ActiveRead {
     NodeId requester = 0;
     wire::Fetch fetch;
+    Time start_time{};
     Time notice_time{};
   };
 

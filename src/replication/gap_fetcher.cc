@@ -9,6 +9,7 @@
 #include "common/check.h"
 #include "replication/fetch_server.h"
 #include "replication/pacing/fetch_scheduler.h"
+#include "replication/pacing/reply_rank.h"
 
 namespace twinstore {
 namespace {
@@ -84,6 +85,8 @@ void GapFetcher::set_goal(std::vector<DiskId> sources, LogIndex last_index, bool
   replica_.set_replay_paced(!sources_.empty() && !is_urgent);
   cancel_requests();
   cursor_ = {};
+  abandoned_source_ = {};
+  review_interval_ = kMinReviewInterval;
   // A snapshot without cells is cheaper to replace than the log after it is to fetch.
   if (const auto* staging = replica_.find_staging();
       staging != nullptr && get_chunk_position(*staging).key.empty())
@@ -110,6 +113,7 @@ void GapFetcher::tick() {
     cursor_.has_timed_out = true;
     handle_failure();
   }
+  if (outstanding_ && now >= review_time_) review_source();
   if (now >= resume_time_) request_next();
 }
 
@@ -200,9 +204,7 @@ ResyncDemand GapFetcher::make_demand(ResyncPath path) const {
   ResyncDemand demand{.volume = replica_.get_volume(), .target = replica_.get_disk().id, .path = path};
   demand.priority = get_repair_priority(map, demand.volume);
   const wire::VolumeConfig& config = map.get_volume(demand.volume).config();
-  const SiteId home_site = map.get_home_site(demand.volume);
-  demand.awaits_failback = map.get_disk_site(demand.target) == home_site && config.owner() != 0 &&
-                           map.get_disk_site(config.owner()) != home_site;
+  demand.awaits_failback = awaits_failback(map, demand.volume, demand.target);
   // Every takeover needs every commit log, so it ranks above even a last copy (L15).
   if (is_commit_log(demand.volume)) return demand;
   std::set<SiteId> sites;
@@ -215,12 +217,39 @@ ResyncDemand GapFetcher::make_demand(ResyncPath path) const {
   return demand;
 }
 
-void GapFetcher::sort_sources() {
-  const DiskId streaming_source = expects_chunk_ ? sources_.front() : 0;
+void GapFetcher::sort_sources(DiskId preferred_source) {
   std::ranges::stable_sort(sources_, {}, [&](DiskId source) {
-    const Duration delay = context_.pacer.get_source_delay(context_.map.get_disk(source).node());
-    return source == streaming_source ? (delay / 2) - kSourceChangeMargin : delay;
+    const Duration delay = std::max(get_source_delay(source),
+                                    source == abandoned_source_.first ? abandoned_source_.second : 0ns);
+    return source == preferred_source ? (delay / 2) - kSourceChangeMargin : delay;
   });
+}
+
+Duration GapFetcher::get_source_delay(DiskId source) const {
+  return context_.pacer.get_source_delay(context_.map.get_disk(source).node());
+}
+
+void GapFetcher::review_source() {
+  review_time_ = context_.runtime.now() + review_interval_;
+  const DiskId source = outstanding_->source_disk();
+  // A later step of a pass follows a failure of the first source.
+  if (is_urgent_ || is_commit_log(replica_.get_volume()) || cursor_.step % sources_.size() != 0 ||
+      log_holder_ != 0 || outstanding_->snapshot().needs_state())
+    return;
+  sort_sources(source);
+  if (get_source() == source) return;
+  TWINSTORE_PROBE("resync.change_source");
+  abandoned_source_ = {source, get_source_delay(source)};
+  review_interval_ *= 2;
+  // A source queues one reply for each copy, so this short one replaces the data that it has yet to send.
+  wire::PeerMessage cancellation;
+  *cancellation.mutable_fetch() = *outstanding_;
+  cancellation.mutable_fetch()->set_fetch_id(outstanding_->fetch_id() - 1);
+  *cancellation.mutable_fetch()->mutable_snapshot() = {};
+  cancellation.mutable_fetch()->mutable_snapshot()->set_needs_state(true);
+  context_.send_to_disk(source, Lane::kData, std::move(cancellation));
+  outstanding_.reset();
+  send_fetch();
 }
 
 void GapFetcher::send_fetch() {
@@ -233,7 +262,7 @@ void GapFetcher::send_fetch() {
     if (replica_.is_base_usable() && replica_.get_contiguous_index() != 0) handle_failure();
     return;
   }
-  if (!is_urgent_ && cursor_.step % sources_.size() == 0) sort_sources();
+  if (!is_urgent_ && cursor_.step % sources_.size() == 0) sort_sources(expects_chunk_ ? sources_.front() : 0);
   wire::Fetch fetch;
   fetch.set_volume(replica_.get_volume());
   fetch.set_source_disk(get_source());
@@ -280,6 +309,7 @@ void GapFetcher::send_fetch() {
 void GapFetcher::send_outstanding() {
   wire::PeerMessage message;
   *message.mutable_fetch() = *outstanding_;
+  review_time_ = context_.runtime.now() + review_interval_;
   timeout_time_ = context_.runtime.now() + kFetchTimeout;
   context_.send_to_disk(outstanding_->source_disk(), Lane::kData, std::move(message));
 }

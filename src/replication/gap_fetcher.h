@@ -32,6 +32,8 @@ class GapFetcher {
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
 
  private:
+  static constexpr Duration kMinReviewInterval = 1s;
+
   // One pass tries each source's log and then each source's snapshot, or the reverse.
   struct Cursor {
     size_t step = 0;
@@ -59,7 +61,11 @@ class GapFetcher {
   void send_outstanding();
   // Repeats a refused fetch of entries at a disk that may have taken only the log. False if none is left.
   bool try_next_log_holder();
-  void sort_sources();
+  // `preferred_source` stays first unless another is much less busy. It may be 0.
+  void sort_sources(DiskId preferred_source);
+  [[nodiscard]] Duration get_source_delay(DiskId source) const;
+  // Repeats `outstanding_` at another source, if that has become much less busy.
+  void review_source();
   // Also forgets the chunks that are being stored.
   void cancel_requests();
   void handle_failure();
@@ -112,6 +118,11 @@ class GapFetcher {
   size_t mean_entry_bytes_ = 1024;
   // Of the entries fetched since this fetcher last flushed the store.
   uint64_t unflushed_bytes_ = 0;
+  // The source that a fetch last left, and its delay then. An idle source reports none, however slow it is.
+  std::pair<DiskId, Duration> abandoned_source_;
+  // It doubles with each fetch that changes its source, so a reply that is slow from every source arrives.
+  Duration review_interval_ = kMinReviewInterval;
+  Time review_time_{};
   Time timeout_time_{};
   Time resume_time_{};
   Lifetime lifetime_;

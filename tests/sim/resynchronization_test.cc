@@ -68,7 +68,9 @@ class ResynchronizationTest : public ScenarioTest {
 
   void empty_north() {
     cut_power(get_north_nodes());
-    for (const NodeId node : get_north_nodes()) get_cluster().get_disk(node).wipe();
+    for (const DiskId disk : get_cluster().get_map().get_disks() | std::views::keys) {
+      if (get_cluster().get_map().get_disk_site(disk) == kNorth) get_cluster().get_disk(disk).wipe();
+    }
     run_for(5s);
   }
 
@@ -184,6 +186,56 @@ TEST_F(ResynchronizationTest, KeyspacesAreMirroredInTheOrderOfTheirRepairPriorit
   ASSERT_TRUE(wait_until([&] { return count_mirrored(1) == kVolumeCount; }));
   EXPECT_LE(count_mirrored(0), kVolumeCount / 2);
   EXPECT_EQ(get_scenario().get_status().value().volumes(0).repair_priority(), v1::REPAIR_PRIORITY_LOW);
+}
+
+// An empty North, and volumes of about 12 chunks each.
+class SiteRebuildTest : public ResynchronizationTest {
+ protected:
+  static constexpr uint32_t kVolumeCount = 36;
+
+  void start_rebuild() {
+    start_cluster({.disks_per_node = 4,
+                   .keyspaces = {{"south", kSouth, kVolumeCount}},
+                   .scrub_interval = 24h,
+                   .disk = {.trim_probability = 1, .max_page_bytes = 20'000}});
+    write_records(27'000, "south");
+    empty_north();
+    run_for(10s);
+    get_network().set_link_rate(1'000'000);
+    restart(get_north_nodes());
+  }
+
+  int count_first_copies() {
+    int count = 0;
+    for (VolumeId volume = 1; volume <= kVolumeCount; ++volume) count += has_north_copy(volume) ? 1 : 0;
+    return count;
+  }
+};
+
+TEST_F(SiteRebuildTest, FirstCopiesFinishOneAfterAnotherSoThatSecondCopiesOverlapThem) {
+  start_rebuild();
+  const auto link_bytes = std::make_shared<size_t>(0);
+  get_network().add_observer([this, link_bytes](PeerId sender, PeerId, const Message& message) {
+    if (message.has_fetch_reply() && get_cluster().get_machine(sender).get_site() == kSouth)
+      *link_bytes += message.fetch_reply().fragment().data().size();
+  });
+  ASSERT_TRUE(wait_until([&] { return count_first_copies() >= int{kVolumeCount / 3}; }));
+  const size_t early_bytes = *link_bytes;
+  fmt::print("{:.1f} s\n", measure_repair() / 1.0s);
+  EXPECT_LT(early_bytes, 0.6 * *link_bytes);
+}
+
+TEST_F(SiteRebuildTest, F28FetchesLeaveASourceThatHardlySends) {
+  start_rebuild();
+  // As with a window that has collapsed, the notices that keep the fetches from timing out still arrive.
+  get_network().add_fault({.sources = get_north_nodes(),
+                           .targets = {get_cluster().list_nodes(kSouth).front()},
+                           .is_symmetric = false,
+                           .selector = [](const Message& message) { return message.has_fetch_reply(); },
+                           .extra_latency = 2s});
+  const Duration duration = measure_repair();
+  fmt::print("{:.1f} s\n", duration / 1.0s);
+  EXPECT_LT(duration, 35s);
 }
 
 // The parameters are the copies per site, and whether one node stores ten times as slowly as the others.

@@ -23,7 +23,8 @@ double convert_to_seconds(Duration duration) { return duration / 1.0s; }
 
 }  // namespace
 
-void FragmentSender::queue_reply(NodeId target, std::string address, int priority, wire::FetchReply reply) {
+void FragmentSender::queue_reply(NodeId target, std::string address, uint64_t priority,
+                                 wire::FetchReply reply) {
   runtime_.post([this, target, address = std::move(address), priority, reply = std::move(reply)] {
     transport_.set_peer_address(target, address);
     remove_transfers([&](const Transfer& other) {

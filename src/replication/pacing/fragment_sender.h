@@ -22,7 +22,7 @@ class FragmentSender {
 
   // Replies go in order of `priority`, lowest first, and then of arrival. `reply` replaces an unfinished one
   // for the same copy.
-  void queue_reply(NodeId target, std::string address, int priority, wire::FetchReply reply);
+  void queue_reply(NodeId target, std::string address, uint64_t priority, wire::FetchReply reply);
   void set_rate(double bytes_per_second) { rate_ = bytes_per_second; }
   // Limits the unacknowledged data to what the rate sends in `duration`. By default there is no limit.
   void set_window(Duration duration) { window_ = duration; }
@@ -66,7 +66,7 @@ class FragmentSender {
   std::atomic<uint64_t> sent_bytes_ = 0;
   std::atomic<uint64_t> queued_bytes_ = 0;
 
-  std::multimap<int, Transfer> transfers_;
+  std::multimap<uint64_t, Transfer> transfers_;
   std::deque<SentFragment> unacknowledged_;
   uint64_t acknowledged_bytes_ = 0;
   // The bytes that may be sent now; negative after a fragment that exceeded it.

@@ -4,6 +4,7 @@
 
 #include "common/admission_times.h"
 #include "common/moving_average.h"
+#include "replication/pacing/reply_rank.h"
 
 namespace twinstore {
 namespace {
@@ -37,17 +38,6 @@ bool has_last_copy_repair(const ClusterMap& map) {
     }
     return source_count == 1 && has_target;
   });
-}
-
-// Replies go by risk, and then by their keyspace's priority. The short ones that give a snapshot's size pass
-// all priorities, and those that end a repair pass the chunks of theirs.
-int rank_reply(const ClusterMap& map, const wire::Fetch& fetch) {
-  constexpr int kRanksPerRisk = 2 * (get_repair_rank(RepairPriority::kLow) + 1);
-  if (fetch.is_urgent()) return 0;
-  const int risk_rank = 1 + (fetch.is_last_copy() ? 0 : kRanksPerRisk);
-  if (fetch.snapshot().needs_state()) return risk_rank;
-  return risk_rank + (2 * get_repair_rank(get_repair_priority(map, fetch.volume()))) +
-         (fetch.has_snapshot() ? 1 : 0);
 }
 
 }  // namespace
@@ -110,6 +100,7 @@ void RepairPacer::fill_heartbeat(wire::Heartbeat& heartbeat) const {
   }
   if (site_.is_active)
     heartbeat.mutable_repair()->set_site_queue_ms(get_queue_ms(site_, site_rate_.get_rate()));
+  read_delay_.add_to_heartbeat(heartbeat, runtime_.now());
 }
 
 void RepairPacer::fill_load(wire::NodeLoad& load) const {

@@ -10,6 +10,7 @@
 #include "replication/pacing/fragment_sender.h"
 #include "replication/pacing/link_window.h"
 #include "replication/pacing/live_traffic.h"
+#include "replication/pacing/read_delay.h"
 #include "replication/pacing/site_rate.h"
 
 namespace twinstore {
@@ -28,6 +29,7 @@ class RepairPacer final : public ResyncPacer {
 
   void request_permit(ResyncDemand demand, Grant grant) override;
   [[nodiscard]] Duration get_source_delay(NodeId source) const override;
+  void record_read_delay(Duration delay) override { read_delay_.add_sample(delay, runtime_.now()); }
   void send_reply(NodeId target, const wire::Fetch& fetch, wire::PeerMessage reply) override;
 
   // `round_trip_time` is empty unless `heartbeat` echoes one of this process.
@@ -83,6 +85,7 @@ class RepairPacer final : public ResyncPacer {
   Path site_;
   LinkWindow link_window_;
   SiteRate site_rate_;
+  ReadDelay read_delay_;
   // On both paths.
   double sent_bytes_per_second_ = 0;
   // Unlike the minimum of `link_window_`, it does not adopt a queue that lasts for seconds.

@@ -52,8 +52,10 @@ class ResyncPacer {
   virtual ~ResyncPacer() = default;
   // `grant` runs later on the event loop, never inline.
   virtual void request_permit(ResyncDemand demand, Grant grant) = 0;
-  // How long a reply to this node would now wait in the queue of `source`.
+  // How long `source` would now take to read a reply to this node and to send its queue.
   [[nodiscard]] virtual Duration get_source_delay(NodeId source) const = 0;
+  // A fetch has waited `delay` for this node to read its data. The read need not have ended.
+  virtual void record_read_delay(Duration delay) = 0;
   // Sends `reply`, which answers `fetch`, as fast as the path to `target` allows.
   virtual void send_reply(NodeId target, const wire::Fetch& fetch, wire::PeerMessage reply) = 0;
 };
