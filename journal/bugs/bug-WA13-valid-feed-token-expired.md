@@ -10,6 +10,11 @@ Model-written. Found by a model-written tester, with five nodes cut off during a
 
 **Rejected.** A map revision in the token needs no clock. But after a rollback to a copy, the cluster's revision stays below the token's, and the reader would get `unavailable` indefinitely instead of `aborted`. The clock only chooses between two errors here, for a minute either way.
 
-**Remains.** A second tester showed that the same nodes answer `aborted` again once the cut has lasted a minute (`tests/known_issues/long_cut_expires_feed_token.py`). The rule to establish: only a map that a controller has confirmed may declare a volume lost.
+**After a minute.** A second tester showed that the same nodes answered `aborted` once the cut had lasted a minute. They had a whole commit log among them, so they confirmed each other's maps. That proves only that no unknown volume has served, while a token names a volume from its creation on.
+A node now declares such a token expired only if the controllers' quorum lists no event after its map's revision. Otherwise it answers `unavailable`. The minute remains for the moment in which a controller lags too.
 
-**Test.** `ApiServiceTest.FeedTokenWithAVolumeThatTheMapLacksExpiresOnlyAfterAMinute`.
+**Also rejected.** Withholding tokens until every commit log has the new map would stop all feeds while one log is down. A confirmation by all nodes would never come after a site's loss.
+
+**Cost.** Without a quorum, a token with a lost volume gets `unavailable` instead of `aborted`.
+
+**Test.** `ApiServiceTest.FeedTokenWithAVolumeThatTheMapLacksExpiresOnlyOnceTheControllersAgree`. It replaces the tester's script, which needed root and over two minutes.

@@ -4,6 +4,7 @@
 
 #include "common/connect_protocol.h"
 #include "node/statistics_source.h"
+#include "scan/scan_request.h"
 #include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {
@@ -71,6 +72,23 @@ void AdminForwarder::forward_call(wire::AdminCall call, Time deadline, Completio
   };
   const Time ping_deadline = std::min(deadline, runtime_.now() + kMaxStatusWait);
   send_to_next_controller(add_call(std::move(ping), ping_deadline, std::move(send_once)));
+}
+
+void AdminForwarder::confirm_events(Time deadline, Completion<> done) {
+  v1::ListEventsRequest request;
+  request.set_after_revision(map_.get_revision());
+  request.set_limit(1);
+  wire::AdminCall call;
+  call.set_method("ListEvents");
+  call.set_request(request.SerializeAsString());
+  // This node may be isolated, and the client needs the rest of its timeout to fail over.
+  deadline = runtime_.now() + ((deadline - runtime_.now()) / 2);
+  forward_call(std::move(call), deadline, [done = std::move(done)](const Result<std::string>& reply) {
+    v1::ListEventsResponse response;
+    const bool is_confirmed = reply && response.ParseFromString(*reply) && !response.is_map_unconfirmed() &&
+                              response.events().empty();
+    done(is_confirmed ? Result<>() : make_unconfirmed_map_error());
+  });
 }
 
 const std::string& AdminForwarder::get_local_status(const v1::GetStatusRequest& request,

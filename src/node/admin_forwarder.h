@@ -27,6 +27,10 @@ class AdminForwarder {
   // reports.
   void forward_call(wire::AdminCall call, Time deadline, Completion<std::string> done);
 
+  // Succeeds if the controllers' quorum has no later event than this node's map. Every revision that adds a
+  // keyspace or splits a volume has one.
+  void confirm_events(Time deadline, Completion<> done);
+
   void handle_reply(PeerId sender, wire::AdminReply& reply);
 
  private:

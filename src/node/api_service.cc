@@ -241,10 +241,14 @@ void ApiService::run_handler(Handler handler, const CallPointer& call, RpcCall::
   const Result<> started = (this->*handler)(*call, request);
   if (started) return;
   if (is_map_confirmed || !started.error().depends_on_map) return call->send_error(started.error());
-  backend_.confirm_map(
-      call->context, lifetime_.bind([this, handler, call, &request](const Result<>& confirmed) {
-        confirmed ? run_handler(handler, call, request, true) : call->send_error(confirmed.error());
-      }));
+  Completion<> run_again = lifetime_.bind([this, handler, call, &request](const Result<>& confirmed) {
+    confirmed ? run_handler(handler, call, request, true) : call->send_error(confirmed.error());
+  });
+  // A feed's token may have a volume that has never served. Nodes that are cut off together lack it, and yet
+  // confirm each other's maps.
+  if (handler == &ApiService::handle_read_changes && started.error().code == ErrorCode::kAborted)
+    return admin_forwarder_.confirm_events(call->context.deadline, std::move(run_again));
+  backend_.confirm_map(call->context, std::move(run_again));
 }
 
 Result<std::shared_ptr<const Credential>> ApiService::authenticate(const HttpHeaders& headers) {

@@ -90,7 +90,7 @@ TEST_F(ApiServiceTest, RefusesAnOutcomeScanThatStartsAmongRecords) {
                  403, "not within one prefix");
 }
 
-TEST_F(ApiServiceTest, FeedTokenWithAVolumeThatTheMapLacksExpiresOnlyAfterAMinute) {
+TEST_F(ApiServiceTest, FeedTokenWithAVolumeThatTheMapLacksExpiresOnlyOnceTheControllersAgree) {
   wire::MapUpdate update = map.make_complete_update();
   update.set_revision(2);
   const auto add_keyspace = [&](wire::KeyspaceInfo& keyspace, const std::string& name, VolumeId volume) {
@@ -108,6 +108,16 @@ TEST_F(ApiServiceTest, FeedTokenWithAVolumeThatTheMapLacksExpiresOnlyAfterAMinut
       ChangePosition::parse_request(later_map, {}, runtime.get_wall_micros()).value().format_token());
   expect_refusal(call_method("RecordService/ReadChanges", body), 503, "cluster map lacks");
   runtime.advance_time(1min);
+  expect_refusal(call_method("RecordService/ReadChanges", body), 503, "");
+  v1::ListEventsResponse events;
+  events.set_is_map_unconfirmed(true);
+  admin_response = events.SerializeAsString();
+  expect_refusal(call_method("RecordService/ReadChanges", body), 503, "");
+  events.Clear();
+  events.add_events()->set_map_revision(3);
+  admin_response = events.SerializeAsString();
+  expect_refusal(call_method("RecordService/ReadChanges", body), 503, "");
+  admin_response = "";
   expect_refusal(call_method("RecordService/ReadChanges", body), 409, "token has expired");
 }
 

@@ -60,6 +60,7 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
   void set_peer_address(PeerId, const std::string&) override {}
   void send(PeerId peer, Lane, const wire::PeerMessage& message) override {
     admin_calls.emplace_back(peer, message.admin_call());
+    if (admin_response) runtime.post([this] { reply_to_last_admin_call(); });
   }
   [[nodiscard]] size_t get_queued_bytes(PeerId, Lane) const override { return 0; }
 
@@ -88,6 +89,7 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
   void reply_to_last_admin_call() {
     wire::AdminReply reply;
     reply.set_call_id(admin_calls.back().second.call_id());
+    reply.set_response(admin_response.value_or(""));
     forwarder.handle_reply(admin_calls.back().first, reply);
   }
 
@@ -104,6 +106,8 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
   Result<v1::GetResponse> get_result;
   bool has_recent_map = true;
   Result<> map_confirmation;
+  // If set, a controller answers each call with it.
+  std::optional<std::string> admin_response;
   std::vector<RequestContext> contexts;
   std::vector<std::pair<PeerId, wire::AdminCall>> admin_calls;
 };
