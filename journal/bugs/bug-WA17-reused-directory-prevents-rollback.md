@@ -8,7 +8,9 @@ Model-written. Found by a model-written tester of the fix for [WA9](bug-WA9-addi
 
 **Fix.** The command skips only names that the file lacks. A refused name that the file has shows that a removed disk's table was dropped, so the command fails without a change, as in 0.3.0, and asks for another directory.
 
-**Remains.** After a cancelled or lost `disk add`, the next one for that node can still write `first_disk_number`, and 0.3.0 cannot read that file. Its own `disk add` fails in those states.
-The format of 0.3.0 cannot skip a name, and a refusal would bring back WA9, because no feature level follows the first.
+**After a cancelled or lost `disk add`,** the next one still had to skip a name, and wrote that field. The field is gone. The command now inserts an ordinary `[[additions]]` table with one disk for each skipped name, whose ids no map reaches.
+Both releases treat such a disk like a removed one: they open only disks that the map assigns to the node. A refusal instead would have brought back WA9.
 
-**Test.** `AdditionTest.DirectoryOfARemovedDiskIsRefused`.
+**Cost.** The topology file lists disks such as `unused-d03`, under a comment that says so.
+
+**Tests.** `AdditionTest`. A node of 0.3.0 was started once on a file with such a table, and served.

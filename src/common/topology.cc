@@ -193,10 +193,6 @@ class TopologyParser {
       move_disks(table, find_named_node(table, "source_node"), node);
     } else {
       next_disk_id_ = table.get_integer("first_disk_id", 1, kMaxNodeCount * kMaxDisksPerNode);
-      // The cluster map may have names that the file never recorded.
-      size_t& disk_count = disk_counts_[node.name];
-      const auto next_number = static_cast<int64_t>(disk_count + 1);
-      disk_count = table.get_integer("first_disk_number", next_number, kMaxDisksPerNode, next_number) - 1;
       const std::string group = is_new_node ? table.get_string("disk_group") : node.disks.back().group;
       NodeTable entry{table, static_cast<size_t>(&node - nodes.data())};
       entry.disks = read_disks(entry.table);

@@ -215,9 +215,6 @@ v1::AddDisksRequest make_addition_request(const Topology& topology, const Additi
   return request;
 }
 
-// The two digits that end the name.
-size_t get_disk_number(const std::string& name) { return std::stoul(name.substr(name.size() - 2)); }
-
 // Adds hardware to the cluster map and to a locked cluster directory.
 class HardwareExtender {
  public:
@@ -234,8 +231,7 @@ class HardwareExtender {
     std::optional<Error> first_error;
     for (;;) {
       const std::string table = format_provisional_table(addition, requests_.size());
-      const Result<ExtendedTopology> planned =
-          extend_topology(planned_text_, table, get_topology_path(directory_).string(), planned_status_);
+      const Result<ExtendedTopology> planned = extend_text(planned_text_, table, addition, planned_status_);
       if (!planned) return tl::unexpected(first_error.value_or(planned.error()));
       v1::AddDisksRequest request = make_addition_request(planned->topology, addition, config_.cluster_id);
       request.set_is_dry_run(true);
@@ -271,13 +267,10 @@ class HardwareExtender {
     if (const Result<> dropped = drop_conflicts(addition); !dropped) return tl::unexpected(dropped.error());
     const Result<v1::ChangeResponse> response = registrar_.add_disks(request);
     if (!response) return index == 0 ? response : make_unfinished_error(response.error());
-    const auto format_table = [&] {
-      return format_addition(addition, response->node_id(), response->first_disk_id());
-    };
     // The names of the disks must stay as planned if their ids replace those of a lost addition.
-    if (addition.site.empty() && !parse_topology(ca_.topology_text + format_table(), ""))
-      addition.first_disk_number = get_disk_number(request.disks(0).name());
-    const Result<> written = record_addition(addition, format_table());
+    if (addition.site.empty()) addition.first_disk_number = get_disk_number(request.disks(0).name());
+    const Result<> written =
+        record_addition(addition, format_addition(addition, response->node_id(), response->first_disk_id()));
     // No later addition of this command may drop this one.
     status_.add_nodes()->set_name(addition.node_name);
     return written ? response : make_unfinished_error(written.error());
@@ -294,18 +287,23 @@ class HardwareExtender {
   }
 
   [[nodiscard]] Result<ExtendedTopology> extend_text(const std::string& text, const std::string& table,
+                                                     const Addition& addition,
+                                                     const v1::GetStatusResponse& status,
                                                      std::string_view name = kCaDirectoryName) const {
-    return extend_topology(text, table, get_topology_path(directory_, name).string(), status_);
+    const std::string path = get_topology_path(directory_, name);
+    return extend_topology(text, table, path, status).and_then([&](ExtendedTopology extended) {
+      return skip_disk_names(std::move(extended), table, path, addition);
+    });
   }
 
   // With ids that are higher than any in the topology, and distinct for each `index`.
   static std::string format_provisional_table(const Addition& addition, size_t index) {
     return format_addition(addition, kFirstControllerId - 1 - index,
-                           (kMaxNodeCount - 1 - index) * kMaxDisksPerNode);
+                           kFirstProvisionalDiskId + (index * kMaxDisksPerNode));
   }
 
   Result<> drop_conflicts(const Addition& addition) {
-    return extend_text(ca_.topology_text, format_provisional_table(addition, 0))
+    return extend_text(ca_.topology_text, format_provisional_table(addition, 0), {}, status_)
         .and_then([&](const ExtendedTopology& extended) -> Result<> {
           if (extended.base_text == ca_.topology_text) return {};
           report_dropped_nodes(extended);
@@ -324,18 +322,20 @@ class HardwareExtender {
   }
 
   // A node's own topology may have other [storage] settings.
-  [[nodiscard]] Result<> append_table(const std::string& name, const std::string& table) const {
+  [[nodiscard]] Result<> append_table(const std::string& name, const std::string& table,
+                                      const Addition& addition) const {
     return read_file(get_topology_path(directory_, name)).and_then([&](const std::string& text) -> Result<> {
       if (text.ends_with(table)) return {};
-      return extend_text(text, table, name).and_then([&](const ExtendedTopology& extended) {
-        return write_file_atomically(get_topology_path(directory_, name), extended.base_text + table);
-      });
+      return extend_text(text, table, addition, status_, name)
+          .and_then([&](const ExtendedTopology& extended) {
+            return write_file_atomically(get_topology_path(directory_, name), extended.base_text + table);
+          });
     });
   }
 
   // Writes the topology of ca/ last, so that an interrupted addition can be repeated.
   Result<> record_addition(const Addition& addition, const std::string& table) {
-    Result<ExtendedTopology> extended = extend_text(ca_.topology_text, table);
+    Result<ExtendedTopology> extended = extend_text(ca_.topology_text, table, addition, status_);
     if (!extended) return tl::unexpected(extended.error());
     report_dropped_nodes(*extended);
     ca_.topology = std::move(extended->topology);
@@ -344,13 +344,14 @@ class HardwareExtender {
     Result<> written;
     if (is_new_node) written = write_added_process(directory_, ca_, config_, addition.node_name);
     if (!is_new_node || !addition.source_node.empty()) {
-      if (written) written = append_table(is_new_node ? addition.source_node : addition.node_name, table);
+      if (written)
+        written = append_table(is_new_node ? addition.source_node : addition.node_name, table, addition);
     } else if (!addition.machine.empty()) {
       std::error_code error;
       for (const NodeSpec& node : ca_.topology.nodes) {
         if (written && node.origin == addition.machine && node.name != addition.node_name &&
             fs::exists(directory_ / node.name, error))
-          written = append_table(node.name, table);
+          written = append_table(node.name, table, addition);
       }
     }
     return written.and_then(

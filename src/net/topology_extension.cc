@@ -11,6 +11,9 @@
 namespace twinstore {
 namespace {
 
+// The cluster map assigns consecutive ids from 1, and never reaches this one.
+constexpr DiskId kFirstUnusedDiskId = kMaxNodeCount * kMaxDisksPerNode / 2;
+
 // JSON's string escapes are valid in TOML.
 std::string format_field(std::string_view key, const auto& value) {
   return fmt::format("{} = {}\n", key, boost::json::serialize(boost::json::value_from(value)));
@@ -66,9 +69,33 @@ std::string format_addition(const Addition& addition, NodeId node, DiskId first_
   if (!addition.machine.empty()) append_field("machine", addition.machine);
   addition.source_node.empty() ? append_field("first_disk_id", first_disk)
                                : append_field("source_node", addition.source_node);
-  if (addition.first_disk_number != 0) append_field("first_disk_number", addition.first_disk_number);
   append_field("disks", addition.disks);
   return text;
+}
+
+size_t get_disk_number(const std::string& name) { return std::stoul(name.substr(name.size() - 2)); }
+
+Result<ExtendedTopology> skip_disk_names(ExtendedTopology extended, const std::string& table,
+                                         std::string_view file_name, const Addition& addition) {
+  if (addition.first_disk_number == 0) return extended;
+  const std::vector<DiskSpec>& disks = extended.topology.find_node(addition.node_name)->disks;
+  Addition unused{.node_name = addition.node_name};
+  for (size_t number = get_disk_number(disks.at(disks.size() - addition.disks.size()).name);
+       number < addition.first_disk_number; ++number)
+    unused.disks.push_back(fmt::format("unused-d{:02}", number));
+  if (unused.disks.empty()) return extended;
+  DiskId first_id = kFirstUnusedDiskId;
+  for (const NodeSpec& node : extended.topology.nodes) {
+    for (const DiskSpec& disk : node.disks) {
+      if (disk.id < kFirstProvisionalDiskId) first_id = std::max(first_id, disk.id + 1);
+    }
+  }
+  extended.base_text += "\n# The cluster has no such disks. The next table skips their names." +
+                        format_addition(unused, 0, first_id);
+  return parse_topology(extended.base_text + table, file_name).map([&](Topology topology) {
+    extended.topology = std::move(topology);
+    return std::move(extended);
+  });
 }
 
 Result<ExtendedTopology> extend_topology(const std::string& text, const std::string& table,

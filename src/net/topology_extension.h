@@ -12,6 +12,9 @@
 
 namespace twinstore {
 
+// The ids from here on stand in for those that the cluster map has yet to assign.
+inline constexpr DiskId kFirstProvisionalDiskId = kMaxNodeCount * kMaxDisksPerNode * 3 / 4;
+
 // Disks for a node of the topology, or for a new node if `site` is set.
 struct Addition {
   std::string node_name;
@@ -58,5 +61,14 @@ struct ExtendedTopology {
 // which `status` has nothing, as far as that resolves the conflict.
 Result<ExtendedTopology> extend_topology(const std::string& text, const std::string& table,
                                          std::string_view file_name, const v1::GetStatusResponse& status);
+
+// The two digits that end a disk's name.
+size_t get_disk_number(const std::string& name);
+
+// Makes the disks of `table`, with which `extended` ends, start at `addition.first_disk_number`. A disk's
+// name follows from its position, so it inserts a table of disks that no map has, and that no node therefore
+// opens.
+Result<ExtendedTopology> skip_disk_names(ExtendedTopology extended, const std::string& table,
+                                         std::string_view file_name, const Addition& addition);
 
 }  // namespace twinstore

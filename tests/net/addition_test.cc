@@ -69,8 +69,10 @@ class AdditionTest : public ClusterFixture {
   // id.
   void expect_recorded(const std::string& node, const std::string& directory) {
     for (const std::string& name : {std::string("ca"), node}) {
-      const Topology topology =
-          parse_topology(read_file(root / name / "topology.toml").value(), name).value();
+      const std::string text = read_file(root / name / "topology.toml").value();
+      // Release 0.3.0 cannot read it (WA17).
+      EXPECT_THAT(text, testing::Not(HasSubstr("first_disk_number")));
+      const Topology topology = parse_topology(text, name).value();
       const DiskSpec& disk = topology.find_node(node)->disks.back();
       EXPECT_EQ(disk.directory, directory) << name;
       ASSERT_NE(map.find_disk(disk.id), nullptr) << name;
@@ -123,7 +125,6 @@ TEST_F(AdditionTest, DiskSkipsTheNameOfACancelledAddition) {
   }
 }
 
-// Release 0.3.0 cannot read `first_disk_number` (WA17).
 TEST_F(AdditionTest, DirectoryOfARemovedDiskIsRefused) {
   ASSERT_EQ(add_hardware({make_disk("d03")}), "");
   wire::MapUpdate removal = map.make_complete_update();
@@ -133,10 +134,6 @@ TEST_F(AdditionTest, DirectoryOfARemovedDiskIsRefused) {
   EXPECT_EQ(map.get_revision(), removal.revision());
   ASSERT_EQ(add_hardware({make_disk("d04")}), "");
   expect_recorded("north-01", "d04");
-  for (const char* name : {"ca", "north-01"}) {
-    EXPECT_THAT(read_file(root / name / "topology.toml").value(),
-                testing::Not(HasSubstr("first_disk_number")));
-  }
 }
 
 TEST_F(AdditionTest, MachineIsCheckedWholeBeforeItsFirstNodeIsAdded) {
