@@ -12,17 +12,7 @@ The list is from a search of `src/` for `wall_micros`, `system_clock`, `CLOCK_RE
 | `admission/write_turn.h` | The order of claims. A node whose clock was ahead lost every turn. | One above the highest claim seen (`AdmissionTest`). |
 | `controller/etcd/supervisor_recovery.cc` | A recovery's generation | [LD4](../bugs/bug-LD4-concurrent-recoveries-fork-map.md) |
 | `backup/job_undo.cc`, `backup/snapshot_backup.cc`, `cli/backup_commands.cc` | A job's begin version, and a snapshot's version | They no longer read the wall clock. |
-
-## Wrong, and open
-
-None of them changes a record. None has a test yet.
-
-| Place | Effect of a wrong clock | Fix to make |
-|---|---|---|
-| `is_same_scrub`, `is_scrub_ahead` | Two results of one epoch are told apart and ordered by their second. After a step back, a result can pass for the previous one, or a recovery of the controllers can keep the older one, until the next scrub. | A sequence number in `ScrubResult` |
-| `record_progress`, `is_lost_period_ahead` | An open lost period ends at the controller's time. If that is behind, status shows too short a period, and a recovery can keep an earlier one. | End it at the nodes' timestamp. |
-| `controller/salvage_sources.cc` | `accept-loss` bounds a copy's age by `degraded_since_seconds`. If that was ahead, it overstates the copy, and may prefer it as the owner. | Store a timestamp of the nodes. |
-| `node/read_log_search.cc` | It skips a file that was last modified before the searched period, which after a step back may have entries of that period. | Read the times in the file. |
+| Scrub results, lost periods, the evidence of `accept-loss`, and the search of read logs | [WA14](../bugs/bug-WA14-wall-clock-orders-results.md) | They use a sequence number, the nodes' timestamps, and a modification time that never decreases. |
 
 ## Correct
 
@@ -34,7 +24,7 @@ None of them changes a record. None has a test yet.
 | `storage/disk_verifier.cc`, `scan/replica_scrubber.cc` | When a pass is due | A time in the future starts one. A smaller step delays it by less than two intervals. |
 | `controller/feed_retention.cc`, `degradation_timer.h` | The age of a member, and of a degradation | They only time a move, and bound a time in the future. |
 | `scan/scan_coordinator.cc` | Whether an expired token may restart | The restart verifies the returned records. |
-| `feed/change_position.cc` | Whether an unknown volume may be a recent split | It chooses between two errors. |
+| `feed/change_position.cc` | Whether an unknown volume may be a recent split | It only delays the controllers' verdict. |
 | `backup/backup_restore.cc` | The age of a backup's outcomes | The cluster's clock must agree. |
 | `backup/backup_follower.cc` | When a base is due, and the retention | They are calendar periods, and no identity or order. The effect of a large forward step on retention was not tested. |
 | `node/authenticator.cc`, `cli/maintenance_commands.cc` | A token's expiry | It is a calendar time. |

@@ -124,7 +124,8 @@ inline uint32_t get_target_volume_count(const wire::KeyspaceInfo& keyspace) {
 const wire::Member* find_member(const wire::VolumeConfig& config, DiskId disk);
 
 inline bool is_same_scrub(const wire::ScrubResult& left, const wire::ScrubResult& right) {
-  return left.time_seconds() == right.time_seconds() && left.epoch() == right.epoch();
+  return left.epoch() == right.epoch() && left.sequence() == right.sequence() &&
+         left.time_seconds() == right.time_seconds();
 }
 
 // Whether an operator replaced the data with `uuid` on `disk`, or declared it lost.

@@ -152,7 +152,7 @@ std::vector<const wire::DiskInfo*> list_disks_ahead(const ClusterMap& map, const
 bool is_scrub_ahead(const ClusterMap& map, const wire::VolumeInfo& lost_row) {
   const wire::VolumeInfo* row = map.find_volume(lost_row.id());
   const auto get_order = [](const wire::ScrubResult& scrub) {
-    return std::pair(scrub.epoch(), scrub.time_seconds());
+    return std::tuple(scrub.epoch(), scrub.sequence(), scrub.time_seconds());
   };
   return row != nullptr && (has_mismatch(lost_row) || has_mismatch(*row)) &&
          get_order(lost_row.last_scrub()) > get_order(row->last_scrub());

@@ -108,9 +108,15 @@ Result<> append_lines_to_file(const std::filesystem::path& path, std::string_vie
   const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
   if (descriptor < 0) return make_file_error("open", path);
   const absl::Cleanup close_file = [&] { close(descriptor); };
+  struct stat before{};
+  if (fstat(descriptor, &before) != 0) return make_file_error("inspect", path);
+  const absl::Cleanup keep_modification_time = [&] {
+    const std::array<timespec, 2> times{timespec{.tv_nsec = UTIME_OMIT}, before.st_mtim};
+    if (struct stat after{}; fstat(descriptor, &after) == 0 && after.st_mtime < before.st_mtime)
+      futimens(descriptor, times.data());
+  };
   char last_byte = '\n';
-  if (const off_t size = lseek(descriptor, 0, SEEK_END); size > 0)
-    std::ifstream(path).seekg(size - 1).get(last_byte);
+  if (before.st_size > 0) std::ifstream(path).seekg(before.st_size - 1).get(last_byte);
   return write_contents(descriptor, path, last_byte == '\n' ? "" : "\n").and_then([&] {
     return write_contents(descriptor, path, lines);
   });

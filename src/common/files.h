@@ -20,7 +20,7 @@ Result<> write_file_atomically(const std::filesystem::path& path, std::string_vi
 // The same, but fails with kAlreadyExists, and changes nothing, if `path` exists.
 Result<> create_file_atomically(const std::filesystem::path& path, std::string_view contents);
 // Creates `path` with mode 0600 if it does not exist. It first ends a line that a failed append or a crash
-// has left incomplete. It does not sync.
+// has left incomplete. It does not sync. The modification time never decreases, even if the wall clock does.
 Result<> append_lines_to_file(const std::filesystem::path& path, std::string_view lines);
 // Makes the creation or renaming of `path` durable.
 Result<> sync_parent_directory(const std::filesystem::path& path);

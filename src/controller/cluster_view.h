@@ -84,6 +84,8 @@ struct ClusterView {
   std::array<bool, 2> is_site_impaired{};
   // A disk of the site has failed or is down for long, so the others hold its copies.
   std::array<bool, 2> has_lost_disk{};
+  // The highest that a current report has; 0 without any. Unlike the wall clock, it compares with versions.
+  Timestamp timestamp = 0;
 
   [[nodiscard]] bool is_on_trial(SiteId site) const {
     return suspension && suspension->site() == site && suspension->is_on_trial();

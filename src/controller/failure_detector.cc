@@ -205,6 +205,7 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
   for (const auto& [id, node] : map.get_nodes()) {
     const NodeRecord* record = reports.find_current_record(id, now);
     if (record == nullptr) continue;
+    view.timestamp = std::max(view.timestamp, record->report.timestamp());
     if (record->report.has_machine()) view.stated_machines[id] = record->report.machine();
     for (const wire::DiskReport& report : record->report.disks()) {
       const wire::DiskInfo* disk = map.find_disk(report.id());

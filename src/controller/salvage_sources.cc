@@ -24,6 +24,13 @@ SalvageSources list_salvage_sources(const ClusterMap& map, const ClusterView& vi
   const std::set<DiskId> listed_disks = get_copy_disks(volume);
   // A salvage moves a base across the entries that it skips, so an unfinished one leaves no base to rely on.
   const bool has_unfinished_salvage = volume.salvage_epoch() > volume.activated_epoch();
+  // A controller's wall clock gave the creation time, and may have been ahead.
+  const uint64_t creation_micros =
+      map.get_settings().creation_micros() <= view.timestamp ? map.get_settings().creation_micros() : 0;
+  // Release 0.3.0 sets and clears only `degraded_since_seconds`.
+  const uint64_t degradation_micros = volume.degraded_since_timestamp() != 0
+                                          ? volume.degraded_since_timestamp()
+                                          : volume.degraded_since_seconds() * 1'000'000;
   SalvageSources sources;
   for (const auto& [id, disk] : map.get_disks()) {
     const DiskCondition condition = view.disks[id].condition;
@@ -40,10 +47,9 @@ SalvageSources list_salvage_sources(const ClusterMap& map, const ClusterView& vi
       continue;
 
     // Each of these is a lower bound. A reopened copy reports that of its checkpoint, which may be old.
-    uint64_t micros =
-        std::max(map.get_settings().creation_micros(), copy != nullptr ? copy->min_later_version() : 0);
+    uint64_t micros = std::max(creation_micros, copy != nullptr ? copy->min_later_version() : 0);
     if (source.last_full_epoch != 0 && volume.forced_recovery_revision() == 0)
-      micros = std::max(micros, volume.degraded_since_seconds() * 1'000'000);
+      micros = std::max(micros, degradation_micros);
     source.complete_seconds = micros / 1'000'000;
   }
   return sources;

@@ -306,7 +306,8 @@ void record_progress(const PlanContext& context, RowEditor& row, const wire::Vol
       !is_of_earlier_generation(row.get(), report->epoch())) {
     if (report->has_lost_period() && row.get().salvage_epoch() > row.get().activated_epoch()) {
       wire::LostPeriod& period = *row.edit().mutable_lost_period() = report->lost_period();
-      if (period.end_micros() == 0) period.set_end_micros(context.wall_micros);
+      if (period.end_micros() == 0)
+        period.set_end_micros(std::max(context.view.timestamp, period.start_micros() + 1));
     }
     row.edit().set_activated_epoch(report->epoch());
     row.edit().clear_forced_recovery_revision();
@@ -462,6 +463,7 @@ std::optional<wire::VolumeInfo> plan_volume(PlanContext& context, const wire::Vo
   if (is_degraded != (row.get().degraded_since_seconds() != 0)) {
     row.edit().set_degraded_since_seconds(is_degraded ? std::max<uint64_t>(1, context.wall_micros / 1'000'000)
                                                       : 0);
+    row.edit().set_degraded_since_timestamp(is_degraded ? std::max<Timestamp>(1, context.view.timestamp) : 0);
   }
   record_former_copies(context, volume, row, is_degraded);
   if (is_commit_log(volume.id())) record_log_service(context, row.get());

@@ -37,7 +37,7 @@ Result<Cursor> parse_cursor(const std::string& text) {
   return make_error(ErrorCode::kInvalidArgument, "cursor is {}; expected a nextCursor", quote_text(text));
 }
 
-// By inode. It omits the files that were last written before `start_micros`.
+// By inode. It omits the files that were last written before `start_micros`; see append_lines_to_file().
 Result<std::map<uint64_t, fs::path>> list_log_files(const fs::path& path, uint64_t start_micros) {
   std::map<uint64_t, fs::path> files;
   const std::string name = path.filename();

@@ -286,6 +286,7 @@ void ReplicaScrubber::record_result() {
   wire::ScrubResult& result = *scrub.mutable_result();
   result.set_time_seconds(get_wall_seconds(context_.runtime));
   result.set_epoch(scrub_->epoch);
+  result.set_sequence(volume.last_scrub().sequence() + 1);
   if (scrub_->checks_fork) result.set_fork_check_revision(volume.config().revision());
   for (const DiskId disk : get_copy_disks(volume)) {
     if (!scrub_->copies.contains(disk)) result.add_absent_disks(disk);

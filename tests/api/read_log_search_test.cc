@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "common/files.h"
+#include "common/utc_time.h"
 #include "tests/support/temporary_directory.h"
 
 namespace twinstore {
@@ -21,6 +22,7 @@ class ReadLogSearchTest : public testing::Test {
   v1::SearchReadLogResponse search_key(const std::function<void()>& between_pages = [] {}) {
     v1::SearchReadLogRequest request;
     request.set_key("north/k");
+    request.set_start_micros(start_micros);
     v1::SearchReadLogResponse found;
     for (;; between_pages()) {
       const v1::SearchReadLogResponse page = search_read_log(path, request).value();
@@ -30,6 +32,7 @@ class ReadLogSearchTest : public testing::Test {
     }
   }
 
+  uint64_t start_micros = 0;
   TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "reads.log";
 };
@@ -70,6 +73,16 @@ TEST_F(ReadLogSearchTest, IncompleteLineDoesNotHideTheNext) {
   const v1::SearchReadLogResponse found = search_key();
   ASSERT_EQ(found.accesses_size(), 1);
   EXPECT_EQ(found.accesses(0).token_name(), "next");
+}
+
+TEST_F(ReadLogSearchTest, FindsALineFromBeforeTheClockSteppedBack) {
+  append_text(R"({"time":"2099-01-02T00:00:00Z","token":"before","keys":["north/k"]})"
+              "\n");
+  const std::chrono::seconds time(parse_utc_time("2099-01-02T00:00:00Z").value());
+  std::filesystem::last_write_time(path, std::chrono::file_clock::from_sys(std::chrono::sys_seconds(time)));
+  append_text("{}\n");
+  start_micros = std::chrono::microseconds(time).count();
+  EXPECT_EQ(search_key().accesses_size(), 1);
 }
 
 TEST_F(ReadLogSearchTest, RotationDuringASearchSkipsAndRepeatsNothing) {

@@ -134,6 +134,26 @@ TEST(OutlinePlanner, MergesTheLatestScrubVerdict) {
   EXPECT_FALSE(is_outvoted(map.get_volume(1), 1));
 }
 
+TEST(OutlinePlanner, OrdersTheScrubsOfOneEpochWithoutTheirTimes) {
+  for (const uint64_t later_seconds : {1000, 900}) {
+    wire::MapUpdate recovered = make_map_update(kMinGenerationGap, 5);
+    wire::VolumeInfo& volume = *recovered.add_volumes();
+    volume.set_id(1);
+    volume.mutable_last_scrub()->set_epoch(2);
+    volume.mutable_last_scrub()->set_sequence(1);
+    volume.mutable_last_scrub()->set_time_seconds(1000);
+    wire::MapUpdate lost_map = make_map_update(9, 5);
+    wire::ScrubResult& scrub = *(*lost_map.add_volumes() = volume).mutable_last_scrub();
+    scrub.set_sequence(2);
+    scrub.set_time_seconds(later_seconds);
+    scrub.add_mismatched_disks(1);
+    EXPECT_FALSE(is_same_scrub(scrub, volume.last_scrub()));
+    ClusterMap map = make_map(recovered);
+    EXPECT_TRUE(merge_outline(map, lost_map));
+    EXPECT_TRUE(is_outvoted(map.get_volume(1), 1));
+  }
+}
+
 TEST(OutlinePlanner, MergesTheLatestLostPeriod) {
   wire::MapUpdate recovered = make_map_update(kMinGenerationGap, 5);
   recovered.add_volumes()->set_id(1);
