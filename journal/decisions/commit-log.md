@@ -74,7 +74,7 @@ and 72 to 88% for 0.7 s after it, with a flat profile (kernel 33%, Twinstore 30%
 
 | Topic | Rule |
 |---|---|
-| Locks | Conditions are shared, adds are compatible with each other, and everything else is exclusive. A read waits for locked writes. Checking a condition reads no value. |
+| Locks | Conditions are shared, adds are compatible with each other, and everything else is exclusive. A read waits for the writes that are locked when it arrives. Checking a condition reads no value. |
 | Ranges | A range condition is a shared lock on every key of its range, present or not. Under it, the owner lists the range's keys, and stops at the first that has no condition. Nothing of it is logged. |
 | Failed adds | An add that fails its check is tried again under an exclusive lock, since concurrent adds may abort. Its error is stored only if every condition holds in that attempt. |
 | Hot keys | A put or delete of a key that has no condition may lock behind up to 63 undecided holders, once their records are appended. Writes are applied in the order of the locks, and while one has waited 1 s, its volume admits no further followers. |

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "common/check.h"
+
 namespace twinstore {
 namespace {
 
@@ -68,10 +70,14 @@ void LockTable::remove_unused_implied_locks(Queue& queue) {
   queue.holders.clear();
 }
 
+size_t LockTable::get_waiter_index(const LockRequest& request, const LockRequest::Lock& lock) {
+  return request.is_brief ? 0 : 1 + static_cast<size_t>(lock.mode);
+}
+
 void LockTable::add_waiter_entry(LockRequest& request, LockRequest::Lock& lock) {
   auto& waiters = lock.queue->waiters;
   if (!waiters) waiters = std::make_unique<Queue::Waiters>();
-  lock.waiter_entry = waiters->all.at(static_cast<size_t>(lock.mode)).emplace(request.rank, &request);
+  lock.waiter_entry = waiters->all.at(get_waiter_index(request, lock)).emplace(request.rank, &request);
 }
 
 bool LockTable::are_compatible(LockMode mode, const LockRequest::Lock& lock) const {
@@ -83,12 +89,13 @@ bool LockTable::are_compatible(LockMode mode, const LockRequest::Lock& lock) con
 bool LockTable::can_grant(const LockRequest& request, const LockRequest::Lock& lock) const {
   const Queue& queue = *lock.queue;
   if (queue.waiters && !request.is_brief) {
-    for (size_t mode = 0; mode < Queue::Waiters::kModeCount; ++mode) {
-      const LockRequest::WaiterMap& waiters = queue.waiters->all.at(mode);
-      if (!waiters.empty() && waiters.begin()->first < request.rank &&
-          !are_compatible(static_cast<LockMode>(mode), lock)) {
+    // A waiting read precedes an overwrite even if that locks first.
+    for (size_t index = lock.mode == LockMode::kOverwrite ? 1 : 0; index < queue.waiters->all.size();
+         ++index) {
+      const LockRequest::WaiterMap& waiters = queue.waiters->all.at(index);
+      const LockMode mode = index == 0 ? LockMode::kShared : static_cast<LockMode>(index - 1);
+      if (!waiters.empty() && waiters.begin()->first < request.rank && !are_compatible(mode, lock))
         return false;
-      }
     }
   }
   // Holders are compatible with each other, unless the last is compatible with nothing.
@@ -97,7 +104,8 @@ bool LockTable::can_grant(const LockRequest& request, const LockRequest::Lock& l
     return holder.mode == LockMode::kAdd && (!holder.request->has_voted || holder.request->is_ordered_);
   };
   if (lock.mode == LockMode::kAdd) return std::ranges::all_of(queue.holders, is_ordered_add);
-  return lock.mode == LockMode::kOverwrite && can_follow_holders(request, queue);
+  if (request.is_brief) return can_precede_holders(request, queue);
+  return lock.mode == LockMode::kOverwrite && can_follow_holders(queue);
 }
 
 bool LockTable::find_blocked_lock(LockRequest& request) const {
@@ -108,18 +116,30 @@ bool LockTable::find_blocked_lock(LockRequest& request) const {
   return false;
 }
 
-bool LockTable::can_follow_holders(const LockRequest& request, const Queue& queue) const {
-  // A read needs a moment without holders, which a chain of overwrites of higher priority would never leave.
-  if (queue.waiters) {
-    const LockRequest::WaiterMap& reads = queue.waiters->blocked.front();
-    if (!reads.empty() && reads.begin()->first.age < request.rank.age) return false;
-  }
+// A writer that locked after the read arrived had not committed by then, and only overwrites are behind it.
+bool LockTable::can_precede_holders(const LockRequest& request, const Queue& queue) {
+  const Queue::Entry& writer = *std::ranges::find_if(
+      queue.holders, [](const Queue::Entry& holder) { return holder.mode != LockMode::kShared; });
+  return writer.mode == LockMode::kOverwrite && writer.request->sequence_ > request.sequence_;
+}
+
+bool LockTable::can_follow_holders(const Queue& queue) const {
   return is_following_allowed_ && queue.holders.size() < kMaxHolderCountToFollow &&
          std::ranges::all_of(queue.holders, [](const auto& holder) { return holder.request->is_ordered_; });
 }
 
 void LockTable::add_holder(LockRequest& request) {
   request.state_ = LockRequest::State::kHolding;
+  if (request.is_brief) {
+    auto& holders = request.locks_.front().queue->holders;
+    if (!holders.empty() && holders.front().mode == LockMode::kOverwrite) {
+      TWINSTORE_PROBE("read.precede_overwrite");
+      ++holders.front().request->followed_key_count_;
+    }
+    holders.insert(holders.begin(), {&request, LockMode::kShared});
+    return;
+  }
+  request.sequence_ = ++last_sequence_;
   for (const LockRequest::Lock& lock : request.locks_) {
     if (lock.mode == LockMode::kOverwrite && !lock.queue->holders.empty()) ++request.followed_key_count_;
     lock.queue->holders.push_back({&request, lock.mode, lock.is_implied});
@@ -128,18 +148,18 @@ void LockTable::add_holder(LockRequest& request) {
 
 LockRequest::WaiterMap& LockTable::get_blocked_map(const LockRequest& request) {
   const LockRequest::Lock& lock = request.locks_[request.blocked_index_];
-  return lock.queue->waiters->blocked.at(request.is_brief ? 0 : 1 + static_cast<size_t>(lock.mode));
+  return lock.queue->waiters->blocked.at(get_waiter_index(request, lock));
 }
 
 void LockTable::add_blocked_entry(LockRequest& request) {
   request.blocked_entry_ = get_blocked_map(request).emplace(
-      request.is_brief ? LockRank{.age = request.rank.age} : request.rank, &request);
+      request.is_brief ? LockRank{.id = request.sequence_} : request.rank, &request);
 }
 
 void LockTable::remove_waiter_entries(const LockRequest& request) {
   for (const LockRequest::Lock& lock : request.locks_) {
     auto& all = lock.queue->waiters->all;
-    all.at(static_cast<size_t>(lock.mode)).erase(lock.waiter_entry);
+    all.at(get_waiter_index(request, lock)).erase(lock.waiter_entry);
     if (std::ranges::all_of(all, [](const auto& waiters) { return waiters.empty(); }))
       lock.queue->waiters.reset();
   }
@@ -150,6 +170,7 @@ bool LockTable::acquire(LockRequest& request) {
   find_queues(request);
   if (!request.ranges_.empty()) range_requests_.push_back(&request);
   request.blocked_index_ = 0;
+  request.sequence_ = ++last_sequence_;
   if (!find_blocked_lock(request)) {
     add_holder(request);
     return true;

@@ -52,7 +52,9 @@ class LockRequest {
   virtual void handle_predecessor_release() {}
 
   LockRank rank;
-  // A request that releases its locks without waiting for anything else may pass earlier waiters.
+  // A read of one key, which releases its shared lock without waiting for anything else. It passes earlier
+  // waiters, and waits only for the holders that it finds: later overwrites lock meanwhile, and take effect
+  // after it (H1).
   bool is_brief = false;
   // The holder has voted, so its transaction may already have been acknowledged.
   bool has_voted = false;
@@ -81,6 +83,8 @@ class LockRequest {
   std::vector<KeyRange> ranges_;
   State state_ = State::kIdle;
   bool is_ordered_ = false;
+  // Orders the arrival of a brief request and the grant of any other.
+  uint64_t sequence_ = 0;
   // While it waits: one lock that cannot be granted, and the entry in that key's Waiters::blocked.
   size_t blocked_index_ = 0;
   WaiterMap::iterator blocked_entry_;
@@ -111,11 +115,12 @@ struct LockRequest::Queue {
   };
   struct Waiters {
     static constexpr size_t kModeCount = 4;
-    // By LockMode.
-    std::array<WaiterMap, kModeCount> all;
-    // Those whose `blocked_index_` names this key: the brief requests by age, then the others by LockMode. If
-    // the key blocks the first of a map, it blocks the rest too.
-    std::array<WaiterMap, 1 + kModeCount> blocked;
+    // The brief requests, then the others by LockMode.
+    using Maps = std::array<WaiterMap, 1 + kModeCount>;
+    Maps all;
+    // Those whose `blocked_index_` names this key, with the brief ones in order of arrival. If the key blocks
+    // the first of a map, it blocks the rest too.
+    Maps blocked;
   };
 
   [[nodiscard]] std::string_view get_key() const { return {key.data(), key.size()}; }
@@ -123,7 +128,7 @@ struct LockRequest::Queue {
   // Inline, since almost every lock creates and destroys a queue.
   absl::InlinedVector<char, 88> key;
   size_t key_hash = 0;
-  // In order of grant.
+  // The brief requests, then the others in order of grant.
   absl::InlinedVector<Entry, 1> holders;
   // Null if there are none.
   std::unique_ptr<Waiters> waiters;
@@ -190,10 +195,12 @@ class LockTable {
   [[nodiscard]] bool can_grant(const LockRequest& request, const LockRequest::Lock& lock) const;
   // Sets `blocked_index_`, or returns false if every lock can be granted.
   bool find_blocked_lock(LockRequest& request) const;
-  [[nodiscard]] bool can_follow_holders(const LockRequest& request, const Queue& queue) const;
+  [[nodiscard]] bool can_follow_holders(const Queue& queue) const;
+  [[nodiscard]] static bool can_precede_holders(const LockRequest& request, const Queue& queue);
   // Wounds the holders of higher rank that `lock` waits for.
   void wound_holders(const LockRequest& request, const LockRequest::Lock& lock) const;
-  static void add_holder(LockRequest& request);
+  void add_holder(LockRequest& request);
+  static size_t get_waiter_index(const LockRequest& request, const LockRequest::Lock& lock);
   static LockRequest::WaiterMap& get_blocked_map(const LockRequest& request);
   static void add_blocked_entry(LockRequest& request);
   static void remove_waiter_entries(const LockRequest& request);
@@ -207,6 +214,7 @@ class LockTable {
   // Draining these in a loop keeps long chains of grants off the stack.
   std::deque<std::pair<LockRequest*, void (LockRequest::*)()>> notifications_;
   std::function<bool(std::string_view)> needs_add_order_;
+  uint64_t last_sequence_ = 0;
   bool is_notifying_ = false;
   bool is_following_allowed_ = true;
 };

@@ -102,19 +102,35 @@ TEST(LockTable, OnlyAnOverwriteFollowsAnOrderedHolder) {
   EXPECT_TRUE(watch.are_all_released());
 }
 
-TEST(LockTable, OverwritesDoNotStarveAReadOfLowerPriority) {
-  LockTable table;
-  TestRequest holder(1, {{"a", LockMode::kOverwrite}});
-  TestRequest read(2, {{"a", LockMode::kShared}});
-  TestRequest later(3, {{"a", LockMode::kOverwrite}});
-  read.is_brief = true;
-  read.rank.priority = 1;
-  EXPECT_TRUE(table.acquire(holder));
-  table.mark_ordered(holder);
-  EXPECT_FALSE(table.acquire(read));
-  EXPECT_FALSE(table.acquire(later));
-  table.release(holder);
-  EXPECT_TRUE(read.is_granted);
+TEST(LockTable, ReadWaitsOnlyForTheHoldersThatItFindsAndLaterOverwritesTakeEffectAfterIt) {
+  for (const uint32_t priority : {0, 1}) {
+    LockTable table;
+    TestRequest holder(1, {{"a", LockMode::kOverwrite}});
+    TestRequest waiter(2, {{"a", LockMode::kOverwrite}});
+    TestRequest read(3, {{"a", LockMode::kShared}});
+    TestRequest later(4, {{"a", LockMode::kOverwrite}});
+    TestRequest later_read(5, {{"a", LockMode::kShared}});
+    read.is_brief = later_read.is_brief = true;
+    read.rank.priority = priority;
+    EXPECT_TRUE(table.acquire(holder));
+    EXPECT_FALSE(table.acquire(waiter));
+    EXPECT_FALSE(table.acquire(read));
+    table.mark_ordered(holder);
+    ASSERT_TRUE(waiter.is_granted);
+    table.mark_ordered(waiter);
+    ASSERT_TRUE(table.acquire(later));
+    EXPECT_FALSE(table.acquire(later_read));
+    EXPECT_FALSE(read.is_granted);
+    table.release(holder);
+    EXPECT_TRUE(read.is_granted);
+    EXPECT_TRUE(LockTable::has_predecessor(waiter));
+    table.release(read);
+    EXPECT_FALSE(LockTable::has_predecessor(waiter));
+    table.release(waiter);
+    EXPECT_FALSE(later_read.is_granted);
+    table.release(later);
+    EXPECT_TRUE(later_read.is_granted);
+  }
 }
 
 TEST(LockTable, BoundsTheOverwritesBehindOneHolder) {
