@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kQueryInterval = 300ms;
 constexpr Duration kOverdueDuration = 1s;
 constexpr Duration kBlockedDuration = 3s;
+// A key whose last write is older is not hot.
+constexpr Duration kHotKeyWriteInterval = 1s;
 
 void send_vote_message(const OwnerContext& owner, NodeId coordinator, VolumeId log, AttemptId attempt,
                        wire::PeerMessage& message) {
@@ -71,7 +73,10 @@ void Attempt::handle_grant() {
 }
 
 void Attempt::finish_check() {
-  if (std::optional<wire::Vote> refusal = records_.take_refusal()) return refuse(std::move(*refusal));
+  if (std::optional<wire::Vote> refusal = records_.take_refusal()) {
+    set_retry_delay(*refusal);
+    return refuse(std::move(*refusal));
+  }
   if (const Result<> allowed = check_restores(owner_.node.map, lock_); !allowed) {
     // A former owner's map may be from before the restore finished. The coordinator's probe starts again.
     if (!owner_.node.leases.has_leases(owner_.mirror.get_config())) return finish();
@@ -115,6 +120,18 @@ void Attempt::refuse(wire::Vote vote) {
   finish();
 }
 
+void Attempt::set_retry_delay(wire::Vote& refusal) {
+  if (refusal.conflicts().empty()) return;
+  const v1::Record& latest = *std::ranges::max_element(refusal.conflicts(), {}, &v1::Record::version);
+  // Retries compete only for a key that they write, and that is being written.
+  if (latest.version() <= owner_.clock.estimate_past_timestamp(kHotKeyWriteInterval) ||
+      std::ranges::count(decode_operations(lock_.mutations()), latest.key(), &RecordOperation::key) == 0)
+    return;
+  const Duration max_delay = lock_.lock_timeout_ms() * 1ms / 2;
+  refusal.set_retry_delay_us(
+      owner_.retry_pacer.reserve_retry(latest.key(), max_delay, owner_.node.runtime.get_task_time()) / 1us);
+}
+
 void Attempt::handle_probe(bool stops_waiting) {
   if (stage_ == Stage::kVoted) return send_approval();
   if (stops_waiting && stage_ <= Stage::kLocking) refuse({});
@@ -132,6 +149,7 @@ void Attempt::handle_decision(wire::Decision& decision) {
   owner_.clock.observe(decision.timestamp());
   if (decision.is_tentative()) return owner_.locks.mark_ordered(*this);
   stage_ = Stage::kCommitted;
+  owner_.retry_pacer.record_lock_period(owner_.node.runtime.get_task_time() - start_time_);
   if (decision.is_failure()) {
     records_.cancel();
     lock_.clear_mutations();

@@ -7,15 +7,6 @@
 #include "transaction/lock_message.h"
 
 namespace twinstore {
-namespace {
-
-void trace_lock_timing(const RequestContext& request, const wire::LockTiming& timing) {
-  if (request.trace == nullptr) return;
-  request.trace->lock_duration = timing.duration_us() * 1us;
-  request.trace->last_voting_volume = timing.last_volume();
-}
-
-}  // namespace
 
 void record_possible_write(const RequestContext& request, bool may_have_applied) {
   if (request.trace != nullptr) request.trace->may_have_applied = may_have_applied;
@@ -35,6 +26,13 @@ void CommitRouter::commit(RequestContext request, const v1::CommitRequest& body,
   if (body.is_bulk_load() && direct_sender_.can_send(*commit.plan))
     return start_direct_call(std::move(commit));
   start_call(std::move(commit));
+}
+
+void CommitRouter::record_lock_timing(const PendingCommit& commit, const wire::LockTiming& timing) {
+  partner_.record_transaction(*commit.plan, commit.request.priority, timing);
+  if (commit.request.trace == nullptr) return;
+  commit.request.trace->lock_duration = timing.duration_us() * 1us;
+  commit.request.trace->last_voting_volume = timing.last_volume();
 }
 
 void CommitRouter::start_direct_call(PendingCommit commit) {
@@ -81,13 +79,14 @@ Result<VolumeId> CommitRouter::choose_log() {
 }
 
 void CommitRouter::start_call(PendingCommit commit) {
-  const VolumeId partner_log = partner_.find_partner_log(*commit.plan, commit.request.priority);
-  const Result<VolumeId> log = partner_log != 0 ? partner_log : choose_log();
+  const VolumeId better_log = partner_.find_better_log(*commit.plan, commit.request.priority);
+  const Result<VolumeId> log = better_log != 0 ? better_log : choose_log();
   if (!log) return commit.done(tl::unexpected(log.error()), false);
   commit.log = *log;
   commit.tenure = get_tenure(context_.map, *log);
   commit.forwarded.reset();
-  commit.has_partner = partner_log != 0;
+  commit.has_partner = better_log != 0 && context_.map.are_in_different_sites(
+                                              context_.map.find_owner_node(better_log), context_.node);
   commit.locked_volumes.clear();
   const uint64_t call_id = ++next_call_id_;
   PendingCommit& pending = calls_.emplace(call_id, std::move(commit)).first->second;
@@ -139,7 +138,7 @@ void CommitRouter::finish_observed_calls() {
       context_.send_to_owner(message.decision().volume(), message);
     }
     if (const auto call = calls_.extract(result.call_id())) {
-      trace_lock_timing(call.mapped().request, result.lock_timing());
+      record_lock_timing(call.mapped(), result.lock_timing());
       record_possible_write(call.mapped().request);
       call.mapped().done(std::move(*result.mutable_response()), false);
     }
@@ -179,7 +178,7 @@ void CommitRouter::handle_result(wire::CommitResult& result) {
 }
 
 void CommitRouter::finish_call(PendingCommit& commit, wire::CommitResult& result) {
-  if (result.has_lock_timing()) trace_lock_timing(commit.request, result.lock_timing());
+  if (result.has_lock_timing()) record_lock_timing(commit, result.lock_timing());
   // This node's next transaction may follow before any heartbeat from the node that chose the version.
   clock_.observe(result.response().version());
   if (result.response().outcome() == v1::OUTCOME_COMMITTED) record_possible_write(commit.request);
@@ -205,6 +204,7 @@ void CommitRouter::finish_call(PendingCommit& commit, wire::CommitResult& result
 
 void CommitRouter::tick(Time now) {
   direct_sender_.tick(now);
+  partner_.tick(now);
   std::vector<PendingCommit> unanswered;
   for (auto entry = calls_.begin(); entry != calls_.end();) {
     auto& [call_id, commit] = *entry;

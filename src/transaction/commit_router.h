@@ -17,8 +17,8 @@ using CommitCompletion = std::function<void(Result<v1::CommitResponse> result, b
 // Sets RequestTrace::may_have_applied.
 void record_possible_write(const RequestContext& request, bool may_have_applied = true);
 
-// Takes a node's client commits to a commit log: its partner's if that saves a link round trip, otherwise its
-// own, or another node's while it has none (L14). When that log changes owner it resends them, which their
+// Takes a node's client commits to a commit log: the one that PartnerChoice prefers, otherwise its own,
+// or another node's while it has none (L14). When that log changes owner it resends them, which their
 // transaction ids make safe.
 class CommitRouter {
  public:
@@ -65,6 +65,7 @@ class CommitRouter {
   void start_direct_call(PendingCommit commit);
   void start_call(PendingCommit commit);
   void finish_call(PendingCommit& commit, wire::CommitResult& result);
+  void record_lock_timing(const PendingCommit& commit, const wire::LockTiming& timing);
   // Sends the Locks for the owners in this site, on behalf of the partner.
   void begin_attempt(uint64_t call_id, PendingCommit& commit);
   void finish_observed_calls();

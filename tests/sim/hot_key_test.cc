@@ -1,0 +1,98 @@
+// Counter transactions that all write one key.
+#include <ranges>
+
+#include "tests/sim/scenario_test.h"
+
+namespace twinstore::sim {
+namespace {
+
+class HotKeyTest : public ScenarioTest {
+ protected:
+  void SetUp() override { start_cluster(2); }
+
+  // Commits a put of kKey and of a key in the other site through each node of `site` in turn.
+  std::vector<Duration> measure_overwrites(SiteId site, int count, Duration interval) {
+    std::vector<RecordingClient*> clients;
+    for (const NodeId node : get_cluster().list_nodes(site))
+      clients.push_back(&get_scenario().add_client({node}, site));
+    World& world = get_scenario().get_world();
+    std::vector<Duration> latencies;
+    for (int index = 0; index < count; ++index) {
+      const std::string text = fmt::format("put{}", ++transaction_count_);
+      v1::CommitRequest request = make_put(text, kKey, text);
+      add_put(request, "south/" + text, text);
+      clients[index % clients.size()]->commit(request, {}, [&, start = world.now()](const auto& response) {
+        latencies.push_back(is_committed(response) ? world.now() - start : Duration::max());
+      });
+      run_for(interval);
+    }
+    EXPECT_TRUE(wait_until([&] { return std::ssize(latencies) == count; }));
+    return latencies;
+  }
+
+  // Replaces kKey on the condition that it has `version`, and after each reply again with the version in
+  // that.
+  void replace_until(RecordingClient& client, Timestamp version, Time end) {
+    World& world = get_scenario().get_world();
+    if (world.now() >= end) return void(++finished_client_count);
+    const std::string text = fmt::format("replace{}", ++transaction_count_);
+    v1::CommitRequest request = make_put(text, kKey, text);
+    add_condition(request, kKey, version);
+    client.commit(request, {}, [=, this, &client](const Result<v1::CommitResponse>& response) {
+      ASSERT_TRUE(response) << response.error().message;
+      ++(is_committed(response) ? commit_count : conflict_count);
+      if (!is_committed(response)) return replace_until(client, response->conflicts(0).version(), end);
+      // Without a pause, this client would always be first with the new version.
+      get_scenario().get_world().schedule(
+          20ms, [=, this, &client] { replace_until(client, response->version(), end); });
+    });
+  }
+
+  int commit_count = 0;
+  int conflict_count = 0;
+  int finished_client_count = 0;
+
+ private:
+  int transaction_count_ = 0;
+};
+
+// The link's round trip takes 3 to 4.5 ms.
+TEST_F(HotKeyTest, OverwritesFromEitherSiteExceedOnePerLinkRoundTrip) {
+  for (const SiteId site : {kNorth, kSouth}) {
+    const std::vector<Duration> latencies = measure_overwrites(site, 600, 500us);
+    EXPECT_LT(std::ranges::max(latencies | std::views::drop(400)), 20ms) << site;
+  }
+}
+
+TEST_F(HotKeyTest, KeyGetsAPartnerAgainOnceItIsNoLongerContended) {
+  measure_overwrites(kNorth, 200, 1ms);
+  measure_overwrites(kNorth, 25, 100ms);
+  const auto pending_result_count = count_messages(&Message::has_pending_result);
+  measure_overwrites(kNorth, 6, 100ms);
+  EXPECT_EQ(*pending_result_count, 6);
+}
+
+TEST_F(HotKeyTest, FailedWritersRetryInTurnWithTheCurrentVersion) {
+  constexpr int kClientCount = 40;
+  const Time end = get_scenario().get_world().now() + 1s;
+  for (int index = 0; index < kClientCount; ++index)
+    replace_until(get_scenario().add_client({}, index % 2), 0, end);
+  ASSERT_TRUE(wait_until([&] { return finished_client_count == kClientCount; }));
+  EXPECT_GT(commit_count, 100);
+  EXPECT_LT(conflict_count, 5 * commit_count);
+}
+
+TEST_F(HotKeyTest, FailuresOnAKeyThatNobodyWritesAreNotDelayed) {
+  for (int count = 0; count < 10; ++count) ASSERT_TRUE(put_text(fmt::format("taken{}", count)));
+  run_for(2s);
+  const Time start = get_scenario().get_world().now();
+  for (int index = 0; index < 8; ++index) {
+    for (const NodeId node : get_cluster().list_nodes())
+      replace_until(get_scenario().add_client({node}), 1, start + 1ns);
+  }
+  ASSERT_TRUE(wait_until([&] { return finished_client_count == 48; }));
+  EXPECT_LT(get_scenario().get_world().now() - start, 40ms);
+}
+
+}  // namespace
+}  // namespace twinstore::sim
