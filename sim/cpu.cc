@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kLoadSampleInterval = 10ms;
 constexpr Duration kLoadWindow = 100ms;
 constexpr int kForegroundWeight = 8;
+constexpr Duration kThreadSlice = 1ms;
+// After each slice of the other thread, a loop with work has this many.
+constexpr int kLoopSliceCount = 2;
 
 }  // namespace
 
@@ -35,6 +38,28 @@ void Cpu::post_background(WorkClass work_class, Task task) {
   background_queues_.at(static_cast<size_t>(work_class))
       .push_back({world_.now() + get_scheduling_delay(work_class), std::move(task)});
   request_run();
+}
+
+void Cpu::run_on_other_thread(Duration cost, Task done) {
+  thread_work_.push_back({cost, std::move(done)});
+  if (thread_work_.size() == 1) run_thread_slice();
+}
+
+void Cpu::run_thread_slice() {
+  const Duration slice = std::min(thread_work_.front().remaining_cost, kThreadSlice);
+  thread_work_.front().remaining_cost -= slice;
+  idle_time_ = std::max(idle_time_, world_.now()) + slice;
+  world_.schedule_on(machine_, slice, [this, slice] {
+    const bool is_loop_waiting = is_run_requested_ || idle_time_ > world_.now();
+    if (is_loop_waiting) run_queue_time_ += slice;
+    world_.schedule_on(machine_, is_loop_waiting ? kLoopSliceCount * slice : 0ns, [this] {
+      if (thread_work_.front().remaining_cost == 0ns) {
+        post_input(std::move(thread_work_.front().done));
+        thread_work_.pop_front();
+      }
+      if (!thread_work_.empty()) run_thread_slice();
+    });
+  });
 }
 
 void Cpu::request_run() {
@@ -79,11 +104,15 @@ void Cpu::run_next_task() {
 }
 
 void Cpu::sample_load() {
-  const auto finish_sample = [this, start = world_.now(), earlier_time = charged_time_] {
+  const auto finish_sample = [this, start = world_.now(), earlier_time = charged_time_,
+                              earlier_run_queue_time = run_queue_time_] {
     const Duration elapsed = world_.now() - start;
     const double weight = std::min(elapsed * 1.0 / kLoadWindow, 0.5);
-    load_.busy_fraction +=
-        weight * (std::min((charged_time_ - earlier_time) * 1.0 / elapsed, 1.0) - load_.busy_fraction);
+    const auto update_fraction = [&](double& fraction, Duration time) {
+      fraction += weight * (std::min(time * 1.0 / elapsed, 1.0) - fraction);
+    };
+    update_fraction(load_.busy_fraction, charged_time_ - earlier_time);
+    update_fraction(load_.run_queue_fraction, run_queue_time_ - earlier_run_queue_time);
     const Duration delay = std::min<Duration>(elapsed - kLoadSampleInterval, 2 * kLoadWindow);
     load_.queueing_delay += std::chrono::duration_cast<Duration>(weight * (delay - load_.queueing_delay));
     sample_load();

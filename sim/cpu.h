@@ -18,6 +18,9 @@ struct CpuCosts {
   Duration request{};
   // For each KiB of those.
   Duration kibibyte{};
+  // For each KiB that a repair exports, and again for each that it ingests. Another thread spends it on the
+  // same core.
+  Duration repair_kibibyte{};
 
   [[nodiscard]] Duration get_size_cost(size_t bytes) const {
     return kibibyte * static_cast<int64_t>(bytes) / 1024;
@@ -36,6 +39,9 @@ class Cpu {
   void post_input(Task task);
   void post(Task task);
   void post_background(WorkClass work_class, Task task);
+  // Runs `done` once another thread has had the core for `cost`, after its earlier work. It gets a third of
+  // a core that the loop wants too, like the threads of src/disk/cpu_sharing.cc.
+  void run_on_other_thread(Duration cost, Task done);
   [[nodiscard]] LoopLoad get_load() const { return load_; }
 
  private:
@@ -44,6 +50,12 @@ class Cpu {
     Task task;
   };
 
+  struct ThreadWork {
+    Duration remaining_cost;
+    Task done;
+  };
+
+  void run_thread_slice();
   void request_run();
   void run_next_task();
   // The one with the earliest deadline, or null if all are empty.
@@ -62,6 +74,9 @@ class Cpu {
   bool is_run_requested_ = false;
   Time idle_time_{};
   Duration charged_time_{};
+  std::deque<ThreadWork> thread_work_;
+  // For how long the loop has waited for the other thread.
+  Duration run_queue_time_{};
   LoopLoad load_;
 };
 

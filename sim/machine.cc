@@ -85,6 +85,12 @@ void Machine::handle_request(size_t bytes, Task task) {
   cpu_ ? handle_input(cpu_costs_->request + cpu_costs_->get_size_cost(bytes), std::move(task)) : task();
 }
 
+void Machine::run_repair_work(size_t bytes, Task done) {
+  if (!cpu_ || cpu_costs_->repair_kibibyte == 0ns) return done();
+  cpu_->run_on_other_thread(cpu_costs_->repair_kibibyte * static_cast<int64_t>(bytes) / 1024,
+                            std::move(done));
+}
+
 void Machine::handle_input(Duration cost, Task task) {
   cpu_->post_input([this, cost, task = std::move(task)] {
     cpu_->charge(cost);

@@ -50,6 +50,8 @@ class Machine final : public Runtime, public StateFile {
   void charge_sending(size_t bytes);
   void handle_message(size_t bytes, Task task);
   void handle_request(size_t bytes, Task task);
+  // Runs `done` after the export or ingestion of `bytes`; inline if that costs nothing.
+  void run_repair_work(size_t bytes, Task done);
 
   [[nodiscard]] Time now() const override;
   [[nodiscard]] uint64_t get_wall_micros() const override;

@@ -61,6 +61,9 @@ void SimulatedStore::export_cells(CellExport request, WorkClass /*work_class*/,
       run_io(options_.export_delay, [done, cells] { done(cells); });
     };
   }
+  done = [this, done = std::move(done)](const ExportedCells& cells) {
+    disk_.get_machine().run_repair_work(cells.bytes.size(), lifetime_.bind([done, cells] { done(cells); }));
+  };
   run_read(
       [this, request = std::move(request)] {
         const auto& cells =
@@ -75,6 +78,7 @@ void SimulatedStore::ingest_cells(CellSpace space, std::string chunk, WorkClass 
   if (error_) return;
   Ingestion& ingestion = ingestions_[space];
   ingestion.callbacks.push_back(std::move(done));
+  const size_t chunk_bytes = chunk.size();
   Task store_chunk = ingestion.lifetime.bind([this, space, chunk = std::move(chunk)] {
     Ingestion& current = ingestions_.at(space);
     const IngestResult result = add_chunk(space, current, chunk);
@@ -85,7 +89,10 @@ void SimulatedStore::ingest_cells(CellSpace space, std::string chunk, WorkClass 
     if (!result.is_valid) current.lifetime.reset();
     for (const auto& callback : callbacks) callback(result);
   });
-  Task start = [this, store_chunk = std::move(store_chunk)] { add_cell_operation({.done = store_chunk}); };
+  Task start = [this, chunk_bytes, store_chunk = std::move(store_chunk)] {
+    disk_.get_machine().run_repair_work(
+        chunk_bytes, lifetime_.bind([this, store_chunk] { add_cell_operation({.done = store_chunk}); }));
+  };
   if (disk_.ingestion_delay_ == 0ns && ingestion_end_ < world_.now()) return start();
   ingestion_end_ = std::max(ingestion_end_, world_.now()) + disk_.ingestion_delay_ + 1ns;
   world_.schedule_on(disk_.machine_, ingestion_end_ - world_.now(), lifetime_.bind(std::move(start)));

@@ -307,7 +307,8 @@ void AdmissionController::adjust(Duration elapsed) {
   if (elapsed <= 0ns) return;
   adjust_counter_windows(elapsed);
   // Counters that merely wait, as after a failover, are no reason: their queue drains with the lookups.
-  lookup_limiter_.adjust(elapsed, load_.must_refuse_background_work() && do_reads_compete());
+  const bool must_lookups_yield = load_.must_refuse_background_work() || load_.must_lookups_yield_to_repair();
+  lookup_limiter_.adjust(elapsed, must_lookups_yield && do_reads_compete());
   adjust_retry_delay(elapsed);
   release_stalled_writes();
   turn_.adjust();
@@ -333,7 +334,7 @@ void AdmissionController::adjust_counter_windows(Duration elapsed) {
   }
   commit_forecast_.adjust(elapsed);
   own_load.set_is_refusing_counters(is_refusing_counters());
-  own_load.set_has_waiting_counters(has_waiting_counters());
+  own_load.set_has_waiting_counters(has_waiting_counters() || load_.is_repair_taking_cpu());
   own_load.set_has_busy_counter_reads(runtime_.now() < busy_read_end_time_);
   add_running_counters(0);
   own_load.set_active_counter_count(

@@ -1,6 +1,7 @@
 #include "admission/load_monitor.h"
 
 #include "admission/backlog_monitor.h"
+#include "common/batching_interval.h"
 
 namespace twinstore {
 namespace {
@@ -10,6 +11,8 @@ constexpr size_t kMinBacklogBytes = size_t{64} << 10;
 // Above the delay that the counter windows allow a saturated loop.
 constexpr Duration kMaxLoopDelay = 80ms;
 constexpr Duration kMinStall = 2 * kLoadSampleInterval;
+// Refusals limit the latency, which then understates the pressure.
+constexpr double kOverloadPressure = 2;
 
 }  // namespace
 
@@ -42,7 +45,35 @@ Duration LoadMonitor::sample(const std::map<DiskId, DiskHealth>& disks) {
                         .requests_per_second = cluster_load_.counters_per_second(),
                         .is_undisturbed = !cluster_load_.exceeds_minimum_share()},
                        elapsed);
+  repair_impact_.add_sample(map_, baseline_.get_mean_latency(), fetching_node_count_ > 0, elapsed);
   return elapsed;
+}
+
+double LoadMonitor::get_repair_pressure(SheddableWork work) const {
+  // The refusals of one office's flood, which leave the cluster's latency low, slow only the lowest work.
+  constexpr SheddableWork kLowest = SheddableWork::kBatchWorkAndRepairs;
+  if (are_counters_refused() && (work == kLowest || repair_impact_.get_pressure(kLowest) > 1))
+    return kOverloadPressure;
+  return must_background_work_yield() ? repair_impact_.get_pressure(work) : 0;
+}
+
+LiveTraffic LoadMonitor::get_live_traffic() const {
+  return {.is_shed = must_background_work_yield(),
+          .has_link_backlog = cluster_load_.has_link_backlog(),
+          .mean_counter_latency = baseline_.get_mean_latency(),
+          .repair_pressure = get_repair_pressure(SheddableWork::kBatchWorkAndRepairs),
+          .last_copy_repair_pressure = get_repair_pressure(SheddableWork::kLastCopyRepairs),
+          .has_last_copy_repair = repair_impact_.has_last_copy_repair()};
+}
+
+bool LoadMonitor::is_repair_taking_cpu() const {
+  return fetching_node_count_ > 0 && get_batching_interval(runtime_) > 0ns &&
+         repair_impact_.get_pressure(SheddableWork::kBatchWorkAndRepairs) > 1;
+}
+
+bool LoadMonitor::must_lookups_yield_to_repair() const {
+  return fetching_node_count_ > 0 && repair_impact_.has_last_copy_repair() &&
+         get_repair_pressure(SheddableWork::kLookups) > 1;
 }
 
 void LoadMonitor::sample_disks(const std::map<DiskId, DiskHealth>& disks) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "admission/counter_baseline.h"
+#include "admission/repair_impact.h"
 #include "cluster/cluster_map.h"
 #include "common/admission_times.h"
 #include "common/rolling_minimum.h"
@@ -55,9 +56,11 @@ class LoadMonitor {
   [[nodiscard]] bool must_background_work_yield() const {
     return must_refuse_background_work() || cluster_load_.has_waiting_counters();
   }
-  [[nodiscard]] LiveTraffic get_live_traffic() const {
-    return {must_background_work_yield(), cluster_load_.has_link_backlog(), baseline_.get_mean_latency()};
-  }
+  [[nodiscard]] LiveTraffic get_live_traffic() const;
+  // Whether a lasting repair delays counters, and this node's event loop is short of CPU time.
+  [[nodiscard]] bool is_repair_taking_cpu() const;
+  // Whether lookups must leave their resources to counters beside the repair of a last copy.
+  [[nodiscard]] bool must_lookups_yield_to_repair() const;
   // Whether any node holds or awaits the turn for a large write.
   [[nodiscard]] bool is_turn_claimed() const { return cluster_load_.turn_claim() != 0; }
   [[nodiscard]] bool has_disk_stall() const { return cluster_load_.has_disk_stall(); }
@@ -82,6 +85,9 @@ class LoadMonitor {
   };
 
   void sample_disks(const std::map<DiskId, DiskHealth>& disks);
+  // 0 while counters wait for no resource that `work` takes. A slow disk or a long route is no reason to
+  // yield.
+  [[nodiscard]] double get_repair_pressure(SheddableWork work) const;
   void add_to_cluster_load(const wire::NodeLoad& load);
 
   const NodeId node_;
@@ -99,6 +105,7 @@ class LoadMonitor {
   std::vector<NodeId> overloaded_peers_;
   int fetching_node_count_ = 0;
   CounterBaseline baseline_;
+  RepairImpact repair_impact_;
 };
 
 }  // namespace twinstore

@@ -27,6 +27,11 @@ class FetchSchedulerTest : public testing::Test {
     runtime.run_for(1ms);
   }
 
+  void run_with_traffic(const LiveTraffic& live, Duration duration) {
+    for (const Time end_time = runtime.now() + duration; runtime.now() < end_time; runtime.run_for(50ms))
+      scheduler.adjust(live);
+  }
+
   ManualRuntime runtime;
   FetchScheduler scheduler{runtime};
   std::vector<VolumeId> granted_volumes;
@@ -133,18 +138,58 @@ TEST_F(SnapshotSpaceTest, SnapshotThatMayNotFitLeavesTheSpaceToTheLogsOfALastCop
   EXPECT_TRUE(is_out_of_space());
 }
 
-TEST_F(FetchSchedulerTest, YieldingKeepsLastCopiesAndOneFetchPerPath) {
-  scheduler.set_yielding(true);
+TEST_F(FetchSchedulerTest, LastCopyRepairLeavesOtherVolumesOneFetchPerPath) {
+  scheduler.adjust({.has_last_copy_repair = true});
   request_chunks(1, 5, ResyncPath::kLink);
   request_chunks(6, 10, ResyncPath::kSite);
   for (const VolumeId volume : {11, 12})
     request_permit({.volume = volume, .target = 1, .full_copy_count = 1});
   runtime.run_for(1ms);
   EXPECT_THAT(granted_volumes, ElementsAre(1, 6, 11, 12));
-  scheduler.set_yielding(false);
-  runtime.run_for(1ms);
+  run_with_traffic({}, 1s);
   EXPECT_EQ(permits.size(), 12);
 }
+
+class FetchShareTest : public FetchSchedulerTest, public testing::WithParamInterface<Duration> {
+ protected:
+  // Each fetch takes the parameter's time, and the next follows it.
+  void repeat_fetches(const ResyncDemand& demand) {
+    scheduler.request_permit(demand, [=, this](std::unique_ptr<ResyncPermit> permit) {
+      permits[demand.volume] = std::move(permit);
+      runtime.schedule(GetParam(), [=, this] {
+        permits.erase(demand.volume);
+        fetch_times[demand.full_copy_count] += GetParam();
+        repeat_fetches(demand);
+      });
+    });
+  }
+
+  // The mean numbers of fetches in progress, by ResyncDemand::full_copy_count.
+  std::array<double, 3> measure_concurrency(const LiveTraffic& live) {
+    run_with_traffic(live, 5s);
+    fetch_times = {};
+    run_with_traffic(live, 60s);
+    return {fetch_times[0] * 1.0 / 60s, fetch_times[1] * 1.0 / 60s, fetch_times[2] * 1.0 / 60s};
+  }
+
+  std::array<Duration, 3> fetch_times{};
+};
+
+TEST_P(FetchShareTest, PressureLeavesEachRepairItsMinimumShare) {
+  for (VolumeId volume = 0; volume < 9; ++volume)
+    repeat_fetches({.volume = volume, .target = volume, .full_copy_count = static_cast<int>(volume % 3)});
+  const auto is_near = [](double count) { return testing::DoubleNear(count, count / 10); };
+  EXPECT_THAT(measure_concurrency({.repair_pressure = 1.5, .last_copy_repair_pressure = 0.5}),
+              ElementsAre(is_near(3), is_near(3), is_near(FetchScheduler::kMinShare)));
+  EXPECT_THAT(measure_concurrency({.repair_pressure = 100, .last_copy_repair_pressure = 100}),
+              ElementsAre(is_near(3), is_near(FetchScheduler::kMinLastCopyShare),
+                          is_near(FetchScheduler::kMinShare)));
+  EXPECT_TRUE(scheduler.is_holding_back() && scheduler.is_fetching());
+  EXPECT_THAT(measure_concurrency({}), testing::Each(is_near(3)));
+}
+
+INSTANTIATE_TEST_SUITE_P(FetchDurations, FetchShareTest, testing::Values(2ms, 200ms),
+                         [](const auto& info) { return fmt::format("{}Milliseconds", info.param / 1ms); });
 
 TEST_F(FetchSchedulerTest, SmallReplyGivesNoEstimateForALargeCopy) {
   request_permit({.volume = 1, .target = 1, .remaining_bytes = 100'000'000});

@@ -35,7 +35,9 @@ class FetchScheduler::Permit final : public ResyncPermit {
       : scheduler_(scheduler),
         path_(scheduler.paths_[static_cast<size_t>(demand.path)]),
         demand_(path_.active.insert(path_.active.end(), demand)),
+        window_(scheduler.find_window(demand)),
         start_time_(scheduler.runtime_.now()) {
+    if (window_ != nullptr) window_->add_fetches(1, start_time_);
     if (path_.active.size() == 1) path_.progress.start_transfer(start_time_);
   }
   ~Permit() override {
@@ -43,6 +45,7 @@ class FetchScheduler::Permit final : public ResyncPermit {
       const Duration excess = (scheduler_.runtime_.now() - *reply_time_) - (*reply_time_ - start_time_);
       scheduler_.excess_storing_time_ += (excess - scheduler_.excess_storing_time_) / kStoringSampleCount;
     }
+    if (window_ != nullptr) window_->add_fetches(-1, scheduler_.runtime_.now());
     path_.active.erase(demand_);
     scheduler_.schedule_grants();
   }
@@ -61,6 +64,7 @@ class FetchScheduler::Permit final : public ResyncPermit {
   FetchScheduler& scheduler_;
   Path& path_;
   const std::list<ResyncDemand>::iterator demand_;
+  FetchWindow* const window_;
   const Time start_time_;
   // Of a chunk.
   std::optional<Time> reply_time_;
@@ -81,13 +85,30 @@ void FetchScheduler::request_permit(const ResyncDemand& demand, ResyncPacer::Gra
   schedule_grants();
 }
 
-void FetchScheduler::set_yielding(bool is_yielding) {
-  if (std::exchange(is_yielding_, is_yielding) != is_yielding) schedule_grants();
+void FetchScheduler::adjust(const LiveTraffic& live) {
+  const Time now = runtime_.now();
+  const bool was_holding_back = is_holding_back();
+  for (Path& path : paths_) {
+    // A replay must outrun its volume's new entries, and already has the event loop's lowest priority.
+    const bool may_pause = &path != &paths_[static_cast<size_t>(ResyncPath::kOwnLog)];
+    path.last_copy_window.adjust(live.last_copy_repair_pressure, now, may_pause ? kMinLastCopyShare : 1);
+    path.window.adjust(live.repair_pressure, now, may_pause ? kMinShare : 1,
+                       live.has_last_copy_repair ? 1 : FetchWindow::kNoLimit);
+  }
+  if (was_holding_back) schedule_grants();
+}
+
+FetchWindow* FetchScheduler::find_window(const ResyncDemand& demand) {
+  if (demand.full_copy_count == 0 || demand.missing_entry_count == 0) return nullptr;
+  Path& path = paths_[static_cast<size_t>(demand.path)];
+  return demand.full_copy_count == 1 ? &path.last_copy_window : &path.window;
 }
 
 bool FetchScheduler::is_fetching() const {
-  return !paths_[static_cast<size_t>(ResyncPath::kLink)].active.empty() ||
-         !paths_[static_cast<size_t>(ResyncPath::kSite)].active.empty();
+  return std::ranges::any_of(std::array{ResyncPath::kLink, ResyncPath::kSite}, [&](ResyncPath kind) {
+    const Path& path = paths_[static_cast<size_t>(kind)];
+    return !path.active.empty() || path.is_holding_back;
+  });
 }
 
 void FetchScheduler::schedule_grants() {
@@ -96,11 +117,9 @@ void FetchScheduler::schedule_grants() {
 }
 
 bool FetchScheduler::has_free_slot(const ResyncDemand& demand) const {
-  const bool must_yield = is_yielding_ && demand.full_copy_count > 1 && demand.missing_entry_count != 0;
   int node_count = 0;
   int disk_count = 0;
   for (const ResyncDemand& other : paths_[static_cast<size_t>(demand.path)].active) {
-    if (must_yield && other.full_copy_count > 1) return false;
     // A source may keep the fetches of safer volumes and of lower priorities waiting for long.
     if (std::pair(other.full_copy_count, get_repair_rank(other.priority)) >
         std::pair(demand.full_copy_count, get_repair_rank(demand.priority)))
@@ -143,9 +162,15 @@ bool FetchScheduler::check_space(const ResyncDemand& demand, uint64_t used_bytes
 
 void FetchScheduler::grant_permits() {
   are_grants_scheduled_ = false;
+  for (Path& path : paths_) path.is_holding_back = false;
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     const auto entry = next++;
-    if (!has_free_slot(entry->second.first)) continue;
+    const ResyncDemand& waiting = entry->second.first;
+    if (!has_free_slot(waiting)) continue;
+    if (const FetchWindow* window = find_window(waiting); window != nullptr && !window->has_room()) {
+      paths_[static_cast<size_t>(waiting.path)].is_holding_back = true;
+      continue;
+    }
     const auto [demand, grant] = std::move(waiting_.extract(entry).mapped());
     grant(std::make_unique<Permit>(*this, demand));
   }

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <list>
 #include <map>
 #include <tuple>
 
+#include "replication/pacing/fetch_window.h"
+#include "replication/pacing/live_traffic.h"
 #include "replication/pacing/rate_meter.h"
 #include "replication/pacing/resync_pacer.h"
 
@@ -22,16 +25,20 @@ class FetchScheduler {
   // Enough to keep a queue at every source while other fetches read or store.
   static constexpr int kMaxNodeFetchCount = 16;
   static constexpr int kMaxDiskFetchCount = 3;
+  // However slow counters are, a fetch of a last copy, and one of another volume, is in progress on each path
+  // for this share of the time.
+  static constexpr double kMinLastCopyShare = 1.0 / 4;
+  static constexpr double kMinShare = 1.0 / 16;
 
   explicit FetchScheduler(Runtime& runtime) : runtime_(runtime) {}
 
   void request_permit(const ResyncDemand& demand, ResyncPacer::Grant grant);
-  // While set, the volumes that have more than one full copy share one fetch on each path.
-  void set_yielding(bool is_yielding);
+  // Slows the fetches by the pressures in `live`. Call it once per heartbeat interval.
+  void adjust(const LiveTraffic& live);
 
-  // Whether a replica waits only because of set_yielding().
-  [[nodiscard]] bool is_holding_back() const { return is_yielding_ && !waiting_.empty(); }
-  // Whether a fetch from another node is in progress.
+  // Whether a replica waits because of adjust().
+  [[nodiscard]] bool is_holding_back() const { return std::ranges::any_of(paths_, &Path::is_holding_back); }
+  // Whether a fetch from another node is in progress, or held back.
   [[nodiscard]] bool is_fetching() const;
   [[nodiscard]] uint64_t get_fetched_bytes() const { return fetched_bytes_; }
   [[nodiscard]] wire::RepairReport make_report() const;
@@ -42,6 +49,10 @@ class FetchScheduler {
   struct Path {
     std::list<ResyncDemand> active;
     RateMeter progress;
+    // Of the volumes with several full copies, and of those with one.
+    FetchWindow window;
+    FetchWindow last_copy_window;
+    bool is_holding_back = false;
   };
 
   // A copy whose rest has not fitted on its disk since `start_time`, while no other snapshot advanced there.
@@ -59,6 +70,8 @@ class FetchScheduler {
   using Rank = std::tuple<bool, int, int, int, LogIndex, bool, VolumeId>;
 
   static Rank get_rank(const ResyncDemand& demand);
+  // Null for what never yields: the state of a snapshot, a commit log, and a volume that cannot serve.
+  FetchWindow* find_window(const ResyncDemand& demand);
   [[nodiscard]] bool has_free_slot(const ResyncDemand& demand) const;
   bool check_space(const ResyncDemand& demand, uint64_t used_bytes, uint64_t capacity_bytes);
   // The latest of each copy, in order of rank.
@@ -70,7 +83,6 @@ class FetchScheduler {
   std::multimap<Rank, std::pair<ResyncDemand, ResyncPacer::Grant>> waiting_;
   std::array<Path, kResyncPathCount> paths_;
   std::map<DiskId, SpaceWait> space_waits_;
-  bool is_yielding_ = false;
   bool are_grants_scheduled_ = false;
   uint64_t fetched_bytes_ = 0;
   // A moving average over the fetches: the time to store a reply, minus the time until it had arrived.

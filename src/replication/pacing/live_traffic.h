@@ -11,6 +11,11 @@ struct LiveTraffic {
   // Live data waits in some node's send queue to the other site.
   bool has_link_backlog = false;
   Duration mean_counter_latency{};
+  // Above 1, the repairs of volumes with several full copies, or with one, must slow down.
+  double repair_pressure = 0;
+  double last_copy_repair_pressure = 0;
+  // Some volume has one full copy, and another in the making.
+  bool has_last_copy_repair = false;
 };
 
 }  // namespace twinstore

@@ -27,19 +27,6 @@ constexpr Duration kLastingRepairDuration = 1s;
 // A peer's figures count for this many heartbeat intervals.
 constexpr int kRecentIntervalCount = 10;
 
-bool has_last_copy_repair(const ClusterMap& map) {
-  return std::ranges::any_of(map.get_volumes(), [&](const auto& entry) {
-    int source_count = 0;
-    bool has_target = false;
-    for (const wire::Member& member : entry.second.config().members()) {
-      if (map.get_disk(member.disk()).state() != wire::DISK_STATE_UP) continue;
-      source_count += member.is_in_sync() ? 1 : 0;
-      has_target |= !member.is_in_sync() && !member.is_log_only();
-    }
-    return source_count == 1 && has_target;
-  });
-}
-
 }  // namespace
 
 RepairPacer::RepairPacer(NodeId node, ControlOptions options, Duration heartbeat_interval, Runtime& runtime,
@@ -123,11 +110,8 @@ bool RepairPacer::update_link_yielding(const LiveTraffic& live, std::optional<Du
 }
 
 void RepairPacer::adjust(const LiveTraffic& live) {
-  if (std::exchange(checked_revision_, map_.get_revision()) != map_.get_revision())
-    has_last_copy_repair_ = has_last_copy_repair(map_);
   if (!scheduler_.is_fetching()) idle_time_ = runtime_.now();
-  scheduler_.set_yielding(options_.resync_pacing != ResyncPacing::kOff &&
-                          (live.is_shed || has_last_copy_repair_));
+  scheduler_.adjust(options_.resync_pacing != ResyncPacing::kOff ? live : LiveTraffic());
   std::erase_if(peers_, [&](const auto& entry) { return !map_.get_nodes().contains(entry.first); });
   const uint64_t sent_bytes = adjust_link(live) + adjust_site();
   update_average(sent_bytes_per_second_, static_cast<double>(sent_bytes) / (heartbeat_interval_ / 1.0s),

@@ -95,8 +95,6 @@ class RepairPacer final : public ResyncPacer {
   // When no fetch was last in progress.
   Time idle_time_ = runtime_.now();
   std::map<NodeId, Peer> peers_;
-  Revision checked_revision_ = 0;
-  bool has_last_copy_repair_ = false;
 };
 
 }  // namespace twinstore
