@@ -19,10 +19,15 @@ its sum, or all are adds that returned none. Any other record is listed, unless 
 | An interrupted undo hid a put that it had damaged. A record that was created and deleted during the undo came back. | The order of the history, so every run lists `needs_check`. The feed is also read before each batch. |
 
 **Failed attempts.** The model refuted two versions: one reverted a job's new write after a restore had brought back an undone one, and one took a backup for later than a restore of the same version.
-A version condition on each subtraction would end the last race, but would never succeed on a ledger that counters add to.
 
-**Remains.** A write that the feed has not shown when a batch commits, about the last 0.1 s, can still be damaged. It is listed as `needs_check`.
+**The last race.** A put that the feed had not shown when a batch committed, about the last 0.1 s, had the job's adds subtracted from it. With some thousand puts a second, a model-written script got 77 and 100 wrong records of 20,000.
+A version condition on every subtraction would never succeed on a ledger that counters add to. So the first subtraction has one. If it fails and the longer history shows only adds, the second has none.
 
-**Tests.** `UndoPlanTest`, with a model of jobs, undos, restores, interruptions and expiry over 50,000 seeds (2,000,000 once); the undo tests and `ExpiryTest` in `tests/api/test_continuous_backup.py`.
+**Remains.** Both cases are listed as `needs_check`, and need a write within that 0.1 s:
 
-**Cost.** A second pass over the job's keys, a feed read per batch, and more listed records. Undos in one keyspace take turns. The `undo` command of 0.2.0 is refused.
+- A put, a delete or an add with `returnValue` on a record to which another add has just made the first subtraction fail. Excluding it needs a condition that ignores adds, and so a second version in every integer's cell.
+- The creation and deletion of a record that the job deleted. An absent record has no version.
+
+**Tests.** `UndoPlanTest`, with a model of jobs, undos, restores, interruptions and expiry over 50,000 seeds (2,000,000 once); the undo tests and `ExpiryTest` in `tests/api/test_continuous_backup.py`; `tests/regression/undo_damages_concurrent_put.py`.
+
+**Cost.** A second pass over the job's keys, a third if others are adding to one, a feed read per batch, and more listed records. Undos in one keyspace take turns. The `undo` command of 0.2.0 is refused.

@@ -70,6 +70,8 @@ class JobUndo {
   struct KeyState {
     // Of its latest change in the live feed, other than a plain add.
     Timestamp overwrite_version = 0;
+    // A condition on it has failed. If the next plan is still an add, then others are adding to it.
+    bool has_conflict = false;
     // An add to it was invalid.
     bool is_rejected = false;
     // The next pass checks that no other write came between the plan and the commit.
@@ -377,7 +379,7 @@ class JobUndo {
     v1::CommitRequest request;
     for (const UndoPlan& plan : plans) {
       *request.add_mutations() = plan.mutation;
-      if (plan.mutation.has_add()) continue;
+      if (plan.mutation.has_add() && keys_.at(plan.mutation.key()).has_conflict) continue;
       v1::Condition& condition = *request.add_conditions();
       condition.set_key(plan.mutation.key());
       condition.set_version(plan.expected_version);
@@ -388,8 +390,8 @@ class JobUndo {
     return request;
   }
 
-  // No condition detects a put before an add, or a put and a delete before a put. The feed shows nearly all
-  // of them in time, and the next pass finds the rest.
+  // No condition detects a put between others' adds, or a put and a delete of an absent record. The feed
+  // shows nearly all of them in time, and the next pass finds the rest.
   Result<> commit_batch() {
     batch_bytes_ = 0;
     std::vector<UndoPlan> plans = std::exchange(batch_, {});
@@ -432,6 +434,7 @@ class JobUndo {
       const auto has_conflict = [&](const UndoPlan& plan) {
         return std::ranges::count(response->conflicts(), plan.mutation.key(), &v1::Record::key) > 0;
       };
+      for (const UndoPlan& plan : plans) keys_.at(plan.mutation.key()).has_conflict |= has_conflict(plan);
       if (std::erase_if(plans, has_conflict) == 0) fence_version_ = 0;
     }
     return {};

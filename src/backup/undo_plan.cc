@@ -122,13 +122,13 @@ UndoPlan UndoPlanner::make_plan() {
     return {.result = is_reverted_by_restore() ? UndoResult::kAlreadyReverted : UndoResult::kChanged};
   // Even a plan that changes no value is committed, so that later undos know of it.
   UndoPlan plan{.result = UndoResult::kReverted};
+  plan.expected_version = current_.version();
   plan.mutation.set_key(current_.key());
   const bool has_existed = first->before.kind_case() != v1::Value::KIND_NOT_SET;
   if (can_subtract && (has_existed || !can_overwrite)) {
     plan.mutation.mutable_add()->set_delta(inverse_delta);
     return plan;
   }
-  plan.expected_version = current_.version();
   if (has_existed) {
     *plan.mutation.mutable_put() = first->before;
   } else {

@@ -34,7 +34,7 @@ enum class UndoResult : uint8_t {
 struct UndoPlan {
   UndoResult result = UndoResult::kAlreadyReverted;
   v1::Mutation mutation;
-  // The condition of a put or a delete. An add has none, so it succeeds while others keep adding.
+  // The mutation's condition. Only an add may omit it, so that it succeeds while others keep adding.
   Timestamp expected_version = 0;
 };
 
