@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "common/files.h"
+#include "storage/segment_writer.h"
 #include "tests/storage/store_fixture.h"
 
 namespace twinstore {
@@ -30,8 +31,17 @@ class SegmentCompactionTest : public StoreFixture {
     }
   }
 
+  // A segment grows until its successor is ready, and the retention ends with a whole one of any size.
   void wait_for_compaction() {
-    wait_until([this] { return get_store().get_health().used_bytes < 4'000'000; });
+    wait_until([this] {
+      uint64_t max_segment_bytes = kMinSegmentBytes;
+      for (const std::filesystem::path& path : find_files(get_disk_path("log"), ".segment")) {
+        std::error_code error;
+        const uint64_t size = std::filesystem::file_size(path, error);
+        if (!error) max_segment_bytes = std::max(max_segment_bytes, size);
+      }
+      return get_store().get_health().used_bytes < 4'000'000 + (max_segment_bytes - kMinSegmentBytes);
+    });
   }
 
   void expect_unapplied_entries() {

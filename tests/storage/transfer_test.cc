@@ -73,14 +73,26 @@ class TransferTest : public StoreFixture {
   // Writes `cells_` as the base of the target, which has every version so far.
   void write_base() { write_cells(kTarget.volume, cells_); }
 
-  // Waits until the base's files are deleted.
-  void replace_base() {
-    get_store().write({.space = kTarget, .dropped_generation = 0, .header = "new"}, [] {});
-    wait_until([this] {
-      return std::ranges::none_of(find_files(get_disk_path("cells"), ".values"), [](const auto& path) {
-        return path.filename().string().starts_with(fmt::format("{}-0-", kTarget.volume));
+  // Waits until generation 0 of `volume` has no value file.
+  void wait_for_file_deletion(VolumeId volume) {
+    wait_until([&] {
+      return std::ranges::none_of(find_files(get_disk_path("cells"), ".values"), [&](const auto& path) {
+        return path.filename().string().starts_with(fmt::format("{}-0-", volume));
       });
     });
+  }
+
+  void replace_base() {
+    get_store().write({.space = kTarget, .dropped_generation = 0, .header = "new"}, [] {});
+    wait_for_file_deletion(kTarget.volume);
+  }
+
+  // Returns once the reclaimer has searched the garbage of all earlier writes, and that of another volume.
+  void wait_for_reclaimer() {
+    constexpr VolumeId kOtherVolume = 3;
+    write_cells(kOtherVolume, {{"photo", generate_bytes(1, kChunkBytes)}});
+    write_cells(kOtherVolume, {{"photo", std::nullopt}});
+    wait_for_file_deletion(kOtherVolume);
   }
 
   // Overwrites, deletes and inserts one in 100 of the source's cells each, with photos among them.
@@ -255,10 +267,10 @@ TEST_F(TransferTest, GarbageOfADiscardedCopyTakesNoPhotoOfTheNext) {
       [&](auto done) { get_store().create_snapshot(kTarget, done); });
   get_store().write({.space = {kTarget.volume, 0}, .dropped_generation = kTarget.generation, .header = "old"},
                     [] {});
-  run_loop_for(10 * options_.reclaim_interval);
+  wait_for_reclaimer();
   EXPECT_TRUE(ingest_chunks(chunks).back().is_complete);
   snapshot.reset();
-  run_loop_for(4 * options_.reclaim_interval);
+  wait_for_reclaimer();
   replace_base();
   EXPECT_TRUE(scan_cells({.space = kTarget}) == cells_);
 }
