@@ -396,10 +396,11 @@ class TransactionChecker {
 Violation check_restore(const Replay& replay, const Model::Restore& restore) {
   for (const auto& [key, transaction] : replay.key_transactions) {
     const auto contains_key = [&](const KeyRange& range) { return range.contains(key); };
-    if (!restore.restored_values || !contains_key(restore.range) ||
-        std::ranges::any_of(restore.ceded_ranges, contains_key))
-      continue;
-    const bool is_skipped = restore.finished_keyspaces.contains(std::string(get_keyspace_name(key)));
+    if (!restore.restored_values || !contains_key(restore.range)) continue;
+    const bool is_ceded = std::ranges::any_of(restore.ceded_ranges, contains_key);
+    if (is_ceded && std::ranges::any_of(restore.omitted_ranges, contains_key)) continue;
+    const bool is_skipped =
+        is_ceded || restore.finished_keyspaces.contains(std::string(get_keyspace_name(key)));
     const auto found = restore.restored_values->find(key);
     const int64_t expected_value = found == restore.restored_values->end() ? 0 : found->second;
     if (replay.has_record_within(key, is_skipped ? restore.first_run_start : restore.start, restore.end,

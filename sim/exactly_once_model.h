@@ -94,6 +94,8 @@ class ExactlyOnceModel {
     Time first_run_start = start;
     // Of a rerun: other jobs may have finished these keys since the first run, and it then leaves them alone.
     std::vector<KeyRange> ceded_ranges = {};
+    // Of a rerun: the keys that the command does not report as restored.
+    std::vector<KeyRange> omitted_ranges = {};
   };
 
   struct Read {

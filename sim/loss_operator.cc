@@ -23,22 +23,20 @@ bool has_single_survivor(const ClusterMap& map, const wire::VolumeConfig& config
 
 }  // namespace
 
-void declare_lost(Client& client, const std::vector<std::string>& names,
-                  Completion<v1::ChangeResponse> done) {
+void declare_lost(Client& client, const std::vector<std::string>& names, Completion<v1::ChangeResponse> done,
+                  int max_review_count) {
   v1::DeclareLostRequest request;
   request.mutable_names()->Add(names.begin(), names.end());
   request.set_is_dry_run(true);
   client.call_admin<v1::ChangeResponse>(
-      "DeclareLost", request, {},
-      [&client, names, request, done](const Result<v1::ChangeResponse>& evidence) mutable {
+      "DeclareLost", request, {}, [=, &client](const Result<v1::ChangeResponse>& evidence) mutable {
         if (!evidence) return done(evidence);
         request.set_is_dry_run(false);
         request.set_confirmation_code(evidence->confirmation_code());
         client.call_admin<v1::ChangeResponse>(
-            "DeclareLost", request, {}, [&client, names, done](Result<v1::ChangeResponse> response) {
-              // As the refusal advises, since recoveries may proceed between the two calls.
-              if (!response && response.error().message.ends_with("review it again"))
-                return declare_lost(client, names, done);
+            "DeclareLost", request, {}, [=, &client](Result<v1::ChangeResponse> response) {
+              if (!response && max_review_count > 1 && response.error().message.ends_with("review it again"))
+                return declare_lost(client, names, done, max_review_count - 1);
               done(std::move(response));
             });
       });

@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "backup/snapshot_backup.h"
+#include "cluster/restore_job.h"
 #include "common/check.h"
 
 namespace twinstore::sim {
@@ -167,6 +168,9 @@ Result<> RestoreOperator::run_restore(Client& client, const RestoreRun& run) {
         other.restore.end >= run.restore.first_run_start)
       run.restore.ceded_ranges.push_back(other.restore.range);
   }
+  for (const v1::Restore& range :
+       find_omitted_ranges(list_restores(cluster_.get_map()).restores(), source->description))
+    run.restore.omitted_ranges.push_back(KeyRange::from_bounds(range));
   for (ExactlyOnceModel::Restore& other : model_.restores) {
     if (is_repeating_ && contains_range(run.restore.range, other.range))
       other.end = std::min(other.end, world_.now());

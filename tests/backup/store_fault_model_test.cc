@@ -164,6 +164,7 @@ class BackupModel {
       marker_ = {*std::next(moments_.begin(), static_cast<ptrdiff_t>(draw_number(moments_.size()))),
                  get_time()};
       EXPECT_TRUE(repository.create_marker(*marker_, {}));
+      EXPECT_EQ(std::ranges::count(repository.list_markers().value(), *marker_), 1);
     }
   }
 

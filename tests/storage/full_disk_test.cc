@@ -4,6 +4,7 @@
 
 #include "common/files.h"
 #include "disk/disk.h"
+#include "storage/value_reference.h"
 #include "tests/storage/store_fixture.h"
 
 namespace twinstore {
@@ -128,6 +129,42 @@ TEST_P(DamagedFullDiskTest, PowerLossDuringTheRepairLosesNoOtherVolume) {
 }
 
 INSTANTIATE_TEST_SUITE_P(ValueBytes, DamagedFullDiskTest, testing::Values(2000, 25'000));
+
+TEST_F(FullDiskTest, DamagedValueCostsOneCellWithoutFreeSpace) {
+  constexpr size_t kValueBytes = 25'000;
+  constexpr CellSpace kSpace{4, 0};
+  ASSERT_NO_FATAL_FAILURE(fill_disk(kCapacityBytes * 65 / 100, kValueBytes));
+  const std::string uuid = disk_.uuid;
+  stop_process();
+  const auto [key, cell] = *expected_.at(kSpace.volume).begin();
+  for (const fs::path& path : find_files(get_disk_path("cells"), ".values")) {
+    const size_t offset = read_file(path).value().find(cell.value().substr(100, 100));
+    if (offset != std::string::npos) flip_bit(path, offset);
+  }
+  ASSERT_TRUE(write_file_atomically(get_disk_path("cells.suspect"), ""));
+  restart_with_capacity(
+      Disk(get_disk_path(""), DiskMode::kReal, false).measure_directory(get_disk_path("")).value());
+  CellValue& expected_cell = expected_.at(kSpace.volume).at(key);
+  expected_cell = read_cell(kSpace, key);
+  ASSERT_TRUE(find_placeholder(expected_cell.value()));
+  EXPECT_EQ(list_intact_volumes().size(), kVolumeCount);
+
+  const auto repair_value = [&] {
+    get_store().repair_value(kSpace.volume, key, cell.value());
+    // The write queue creates it after the repair.
+    wait_for_value<std::shared_ptr<const StoreSnapshot>>(
+        [&](auto done) { get_store().create_snapshot(kSpace, done); });
+  };
+  repair_value();
+  EXPECT_EQ(get_store().get_health().error, std::nullopt);
+  restart_with_capacity(kCapacityBytes);
+  read_cell(kSpace, key);
+  repair_value();
+  expected_cell = cell;
+  EXPECT_EQ(list_intact_volumes().size(), kVolumeCount);
+  EXPECT_EQ(get_store().get_health().error, std::nullopt);
+  EXPECT_EQ(disk_.uuid, uuid);
+}
 
 }  // namespace
 }  // namespace twinstore

@@ -85,8 +85,9 @@ class TransientReadTest : public DatabaseFixture {
   }
 
   // Opens a copy of the disk with a bit flip in each read in turn, and again after an error. Returns the
-  // number of reads.
-  int expect_intact_despite_bit_flips(const std::set<VolumeId>& expected_volumes, CellChecks checks) {
+  // number of reads. `partial_volume_count` further volumes must stay, with a damaged value.
+  int expect_intact_despite_bit_flips(const std::set<VolumeId>& expected_volumes, CellChecks checks,
+                                      size_t partial_volume_count = 0) {
     database_.close();
     int read_index = 0;
     for (bool is_flipped = true; is_flipped; ++read_index) {
@@ -101,6 +102,7 @@ class TransientReadTest : public DatabaseFixture {
       is_flipped = remaining_read_count.exchange(-1) < 0;
       EXPECT_TRUE(is_open || open_database(database, checks));
       EXPECT_EQ(list_intact_volumes(database), expected_volumes);
+      EXPECT_EQ(database.get_headers().size(), expected_volumes.size() + partial_volume_count);
     }
     return read_index;
   }
@@ -110,6 +112,12 @@ TEST_F(TransientReadTest, BitFlipInAnyOneReadLeavesNoIntactVolumeInTheQuarantine
   write_volumes(3);
   flip_bit(find_files(directory_.get_path(), ".sst").at(1), 0);
   EXPECT_GT(expect_intact_despite_bit_flips({1, 3}, {.verify_checksums = true}), 20);
+}
+
+TEST_F(TransientReadTest, BitFlipInAnyOneReadLeavesNoVolumeWithADamagedValueInTheQuarantine) {
+  write_volumes(3);
+  flip_bit(find_files(directory_.get_path(), ".values").at(1), 0);
+  EXPECT_GT(expect_intact_despite_bit_flips({1, 3}, {.verify_checksums = true}, 1), 20);
 }
 
 class TransientManifestReadTest : public TransientReadTest {

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <csignal>
+
 #include "tests/supervisor/supervised_cluster.h"
 
 namespace twinstore {
@@ -79,6 +81,24 @@ TEST_P(RevokedControllerTest, OneThatKeepsCommittingLosesItsMember) {
   EXPECT_FALSE(get_status(rival).has_quorum()) << describe_members();
   EXPECT_TRUE(has_one_accepted_active_controller()) << describe_members();
   for (const ControllerIndex index : revoked_controllers) get_machine(index).can_transfer_leadership = true;
+  revoked_controllers.clear();
+  EXPECT_TRUE(wait_until([&] { return has_requested_voters(); })) << describe_members();
+}
+
+// A leader announces the commit of its own removal one tick later, so only this member knows of it.
+TEST_P(RevokedControllerTest, MemberCrashesAsSoonAsItsRemovalIsCommitted) {
+  for (const ControllerIndex index : revoked_controllers) get_machine(index).can_transfer_leadership = false;
+  const ControllerIndex rival = *revoked_controllers.begin();
+  const std::string member_line = fmt::format("member {}:", get_status(rival).member_id());
+  const auto is_removed = [&] { return describe_membership().find(member_line) == std::string::npos; };
+  for (int round = 0; round < 40 && !wait_until(is_removed, 500ms); ++round) {
+    for (const ControllerIndex index : round % 2 == 0 ? Indexes{rival} : list_active_controllers())
+      start_commit(index);
+  }
+  ASSERT_TRUE(is_removed()) << describe_members();
+  signal_member(rival, SIGKILL);
+  for (const ControllerIndex index : revoked_controllers) get_machine(index).can_transfer_leadership = true;
+  EXPECT_TRUE(wait_until([&] { return has_one_accepted_active_controller(); })) << describe_members();
   revoked_controllers.clear();
   EXPECT_TRUE(wait_until([&] { return has_requested_voters(); })) << describe_members();
 }

@@ -177,6 +177,13 @@ void SupervisedCluster::request_voters(const Indexes& voters) {
   settings_.push_back(std::move(settings));
 }
 
+void SupervisedCluster::remove_pin() {
+  wire::ClusterSettings settings = settings_.back();
+  settings.set_controllers_revision(settings_.size());
+  settings.clear_quorum_pin();
+  settings_.push_back(std::move(settings));
+}
+
 bool SupervisedCluster::has_requested_voters() {
   const VoterSet voters = list_intended_voters(settings_.back());
   return get_committed_settings_revision() + 1 == settings_.size() &&

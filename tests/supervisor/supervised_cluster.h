@@ -59,6 +59,8 @@ class SupervisedCluster {
   // From now on the cluster keeps trying to commit a map that intends these voters, with a pin if one site
   // has a majority. Each running controller gets the committed one after a delay.
   void request_voters(const Indexes& voters);
+  // Requests the same voters without their pin, as in a cluster that was created with them.
+  void remove_pin();
   // Whether the committed map has the requested voters, and etcd and their supervisors have no others.
   [[nodiscard]] bool has_requested_voters();
   // By the actual logs, whether docs/controllers.md asks for `confirm-restart` if all controllers run without

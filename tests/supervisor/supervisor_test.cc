@@ -194,6 +194,24 @@ TEST_F(OneWitnessTest, UnpinningWaitsForTheWitness) {
   ASSERT_TRUE(wait_until([&] { return has_requested_voters(); }));
 }
 
+TEST_F(OneWitnessTest, UnpinnedMajorityInOneSiteReplacesMembersEndsABlackoutAndGrows) {
+  request_voters(kPinned);
+  ASSERT_TRUE(wait_until([&] { return has_requested_voters(); }));
+  remove_pin();
+  ASSERT_TRUE(wait_until([&] { return has_requested_voters(); }));
+  for (const ControllerIndex index : kPinned) {
+    ASSERT_TRUE(move_leadership(index) && commit_revision(index));
+    kill_controllers({index});
+    restore_image(index);
+    start_controllers({index});
+    ASSERT_NO_FATAL_FAILURE(expect_map_survives(kPinned));
+  }
+  restart_after_blackout(*this, kFive, kNorth);
+  ASSERT_NO_FATAL_FAILURE(expect_map_survives(kPinned));
+  request_voters(kFive);
+  EXPECT_TRUE(wait_until([&] { return has_requested_voters(); })) << describe_members();
+}
+
 TEST_F(OneWitnessTest, OneVoterInEachLocationGrowsOnceBothSitesHaveAnother) {
   kill_controllers({kNorth2, kSouth2});
   request_voters({kNorth1, kSouth1, kWitness1});
