@@ -44,11 +44,24 @@ def load_records(lab: Lab, disk: str) -> list[str]:
 
 
 def has_flushed_parents(lab: Lab, disk: str, parent_ids: list[int]) -> bool:
-    """A fork writes the child's CURRENT after it has flushed the parent, so a later state is of a later flush."""
-    cells = lab.get_disk_directory(disk) / "cells"
-    fork_time = max(path.stat().st_mtime for path in cells.glob("*/CURRENT"))
-    states = [path for volume_id in parent_ids for path in cells.glob(f"{volume_id}-*/state")]
-    return all(path.stat().st_mtime > fork_time for path in states)
+    """A fork flushes the parent, which creates its CURRENT, and then creates the child's. A later state is of a later
+    flush. The parents may split seconds apart, so each is compared with its own child.
+    """
+
+    def list_times(volume_ids: set[int], name: str) -> list[float]:
+        paths = lab.get_disk_directory(disk).glob(f"cells/*/{name}")
+        return [path.stat().st_mtime for path in paths if int(path.parent.name.partition("-")[0]) in volume_ids]
+
+    fork_times = list_times({volume["id"] for volume in lab.list_volumes("north")} - set(parent_ids), "CURRENT")
+    return all(
+        any(
+            first_flush_time <= fork_time < last_flush_time
+            for first_flush_time in list_times({parent_id}, "CURRENT")
+            for last_flush_time in list_times({parent_id}, "state")
+            for fork_time in fork_times
+        )
+        for parent_id in parent_ids
+    )
 
 
 def split_keyspace(lab: Lab, disk: str, parent_ids: list[int]) -> None:
