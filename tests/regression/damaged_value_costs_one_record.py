@@ -6,21 +6,27 @@ The first must be repaired. Only requests for the second may fail, by its name, 
 import random
 
 from lab_fixture import Json, Lab, Reply, get_disk_names, make_commit, make_put, run_script, wait_until
+from value_faults import corrupt_value, find_value
 
 OPTIONS = "--nodes-per-site 2 --disk-groups 2 --disks-per-node 1 --volumes 1"
 REPAIRED_KEY = "south/photo/2"
 LOST_KEY = "south/photo/4"
+MARKER_KEY = "south/photo/6"
+# It reaches 8 KiB only with its cell's version, so the checkpoint writes it to a value file, and the log does not.
+MARKER_BYTES = 8188
 
 
-def flip_bit(lab: Lab, disk: str, text: str) -> bool:
-    """Returns False if the disk's cells do not have `text` yet."""
-    for path in lab.get_disk_directory(disk).glob("cells/values/*.values"):
-        if (offset := path.read_bytes().find(text.encode())) >= 0:
-            with path.open("r+b") as file:
-                file.seek(offset)
-                file.write(bytes([ord(text[0]) ^ 1]))
-            return True
-    return False
+def wait_for_checkpoints(lab: Lab, disks: list[str]) -> str:
+    """Returns the text of MARKER_KEY, once the cells of `disks` have all earlier puts, and their memory has none."""
+    # A scan waits until the volume has logged those puts.
+    lab.require_reply(None, "Scan", {"prefix": "south/absent"})
+    # The second checkpoint begins after the first has left the memory.
+    for _ in range(2):
+        text = random.randbytes(MARKER_BYTES // 2).hex()
+        lab.commit_mutations(make_put(MARKER_KEY, text))
+        wait_until(lambda text=text: all(find_value(lab, disk, text) for disk in disks), "all disks have the marker")
+        assert all(path.parent.name == "values" for disk in disks for path, _ in find_value(lab, disk, text))
+    return text
 
 
 def list_findings(lab: Lab) -> dict[str, list[str]]:
@@ -58,15 +64,11 @@ def check() -> bool:
             lab.commit_mutations(make_put(key, text))
         volume = lab.list_volumes("south")[0]
         disks = sorted(get_disk_names(volume), key=lambda disk: disk != volume["ownerDisk"])
-        last_text = list(texts.values())[-1].encode()
+        texts[MARKER_KEY] = wait_for_checkpoints(lab, disks)
         for disk in disks:
-            paths = lab.get_disk_directory(disk) / "cells/values"
-            wait_until(
-                lambda paths=paths: any(last_text in path.read_bytes() for path in paths.glob("*.values")),
-                f"{disk} has applied the puts",
-            )
-            assert flip_bit(lab, disk, texts[LOST_KEY])
-            assert disk == disks[-1] or flip_bit(lab, disk, texts[REPAIRED_KEY])
+            corrupt_value(lab, disk, texts[LOST_KEY])
+        for disk in disks[:-1]:
+            corrupt_value(lab, disk, texts[REPAIRED_KEY])
 
         def has_read_the_disk() -> bool:
             """The owner answers from its memory at first."""

@@ -4,19 +4,12 @@ They return with all their data, so the record must be readable then. Before tha
 """
 
 import random
-from pathlib import Path
 
 from lab_fixture import Lab, get_disk_names, make_put, poll_until, run_script, wait_until
+from value_faults import corrupt_value, find_value
 
 OPTIONS = "--nodes-per-site 2 --disk-groups 2 --disks-per-node 2 --volumes 1 --write-buffer-mib 1 --log-retention-mib 2"
 KEY = "south/photo/1"
-
-
-def find_value(lab: Lab, disk: str, text: str) -> tuple[Path, int] | None:
-    for path in lab.get_disk_directory(disk).glob("cells/values/*.values"):
-        if (offset := path.read_bytes().find(text.encode())) >= 0:
-            return path, offset
-    return None
 
 
 def is_record_lost(copies_per_site: int) -> bool:
@@ -31,10 +24,7 @@ def is_record_lost(copies_per_site: int) -> bool:
         intact_disks = get_disk_names(volume) - {volume["ownerDisk"]}
         for disk in get_disk_names(volume):
             wait_until(lambda disk=disk: find_value(lab, disk, text), f"{disk} has the value")
-        path, offset = find_value(lab, volume["ownerDisk"], text)
-        with path.open("r+b") as file:
-            file.seek(offset)
-            file.write(bytes([ord(text[0]) ^ 1]))
+        corrupt_value(lab, volume["ownerDisk"], text)
         for disk in intact_disks:
             lab.inject_fault("fail", f"disk:{disk}")
         wait_until(lambda: lab.find_log_lines(f'the value of key "{KEY}"'), "a rebuild finds the damage", 120)

@@ -1,5 +1,6 @@
 """Steps of the scripts that corrupt large values on a lab cluster."""
 
+import contextlib
 import random
 import re
 import time
@@ -15,8 +16,14 @@ SMALL_LOG_OPTIONS = (
 
 
 def find_value(lab: Lab, disk: str, text: str) -> list[tuple[Path, int]]:
-    paths = lab.get_disk_directory(disk).glob("**/*.values")
-    return [(path, offset) for path in paths if (offset := path.read_bytes().find(text[:200].encode())) >= 0]
+    locations = []
+    for directory in ("log-values", "cells/values"):
+        for path in (lab.get_disk_directory(disk) / directory).glob("*.values"):
+            # The node may delete a file meanwhile.
+            with contextlib.suppress(FileNotFoundError):
+                if (offset := path.read_bytes().find(text[:200].encode())) >= 0:
+                    locations.append((path, offset))
+    return locations
 
 
 def corrupt_value(lab: Lab, disk: str, text: str) -> None:
