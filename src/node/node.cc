@@ -38,15 +38,15 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServ
       load_(options_.id, timing_, runtime, transport, map_follower_.get_map()),
       admission_(settings_.get_settings().control.admission, runtime, load_),
       pacer_(options_.id, settings_.get_settings().control, timing_.heartbeat_interval, runtime, bulk,
-             map_follower_.get_map()),
+             map_follower_.get_map(), elapsed_clock_),
       fragment_receiver_(bulk, pacer_.get_link_sender(),
                          [this](NodeId sender, wire::PeerMessage reply) {
                            runtime_.post([this, sender, reply = std::move(reply)]() mutable {
                              handle_message(sender, reply);
                            });
                          }),
-      context_{options_.id,           runtime, transport, map_follower_.get_map(), leases_, pacer_,
-               options_.commit_limits},
+      context_{options_.id, runtime,        transport, map_follower_.get_map(),
+               leases_,     elapsed_clock_, pacer_,    options_.commit_limits},
       disks_(options_.id, options_.disks, timing_, runtime, context_.map, disk_opener),
       volumes_(context_, clock_, map_follower_),
       reads_(context_),

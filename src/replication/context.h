@@ -27,11 +27,12 @@ struct NodeContext {
   Transport& transport;
   const ClusterMap& map;
   LeaseTable& leases;
+  const ElapsedClock& elapsed_clock;
   ResyncPacer& pacer;
   CommitLimits commit_limits{};
   MemoryBudget memory{};
   mutable InFlightMessages in_flight{runtime, transport};
-  mutable LinkScheduler link{node, runtime, transport, map, leases, in_flight};
+  mutable LinkScheduler link{node, runtime, transport, map, leases, elapsed_clock, in_flight};
   mutable MessageAssembler fragments{runtime, transport};
   mutable ValueCache values{runtime, map};
   mutable MessageCache messages{};

@@ -127,7 +127,7 @@ bool LinkScheduler::try_send_whole(Connection connection, Ids ids, const wire::P
   in_flight_.send_message(connection.receiver, ids, connection.lane, message);
   wire::PeerMessage empty_fragment;
   transmit_fragment(connection, {}, empty_fragment, bytes);
-  window_.finish_sending(window_bytes_, runtime_.now());
+  window_.finish_sending(window_bytes_ >= window_.get_bytes());
   return true;
 }
 
@@ -135,7 +135,7 @@ void LinkScheduler::send_fragments() {
   window_.start_sending(runtime_.now());
   while (window_bytes_ < window_.get_bytes() && send_next_fragment()) {
   }
-  window_.finish_sending(window_bytes_, runtime_.now());
+  window_.finish_sending(window_bytes_ >= window_.get_bytes());
 }
 
 bool LinkScheduler::send_next_fragment() {
@@ -153,7 +153,8 @@ bool LinkScheduler::send_next_fragment() {
   if (next == flows_.end()) return false;
   auto& [flow_id, flow] = *next;
   const auto message = find_message(flow);
-  const size_t bytes = std::min(window_.get_fragment_bytes(), message->bytes.size() - message->offset);
+  const size_t bytes =
+      std::min(get_transfer_fragment_bytes(window_), message->bytes.size() - message->offset);
   // A flow earns no credit while it is blocked.
   virtual_time_ = std::max(virtual_time_, flow.virtual_time);
   flow.virtual_time = virtual_time_ + static_cast<double>(bytes) / get_weight(flow_id.priority);
@@ -198,10 +199,10 @@ void LinkScheduler::handle_ack(const wire::MessageFragmentAck& ack) {
   if (entry == unacknowledged_fragments_.end()) return;
   const Fragment& fragment = entry->second;
   const Time now = runtime_.now();
-  window_.handle_ack({.bytes = fragment.bytes,
-                      .round_trip = now - fragment.send_time,
-                      .loop_delay = ack.loop_delay_us() * 1us + runtime_.get_load().queueing_delay,
-                      .heartbeat_round_trip = leases_.get_round_trip_time(fragment.connection.receiver)},
+  const Duration round_trip = subtract_loop_delay(
+      now - fragment.send_time, ack.loop_delay_us() * 1us + runtime_.get_load().queueing_delay,
+      leases_.get_round_trip_time(fragment.connection.receiver));
+  window_.handle_ack({fragment.bytes, fragment.send_time, round_trip, elapsed_clock_.get_micros() * 1us},
                      now);
   sample_bytes_ += fragment.bytes;
   remove_fragment(entry);
@@ -227,7 +228,7 @@ void LinkScheduler::expire_fragments(Time now) {
     if (age >= kFragmentTimeout && transport_.get_unacknowledged_bytes(receiver, lane) <=
                                        transport_.get_accepted_bytes(receiver, lane) - fragment.end_offset) {
       remove_fragment(entry);
-    } else if (!fragment.is_late && age >= 2 * window_.get_last_round_trip() + kLateFragmentMargin) {
+    } else if (!fragment.is_late && age >= 2 * window_.get_mean_round_trip() + kLateFragmentMargin) {
       TWINSTORE_PROBE("link.block_connection");
       fragment.is_late = true;
       window_bytes_ -= fragment.bytes;

@@ -5,14 +5,15 @@
 #include <set>
 
 #include "cluster/cluster_map.h"
+#include "common/elapsed_clock.h"
 #include "replication/in_flight_messages.h"
 #include "replication/lease_table.h"
-#include "replication/pacing/transfer_window.h"
+#include "replication/pacing/client_transfers.h"
 
 namespace twinstore {
 
 // Sends the requests and replies of reads. Large ones for the other site wait here, and cross the link in
-// fragments under a TransferWindow, so that mirroring never queues behind them. MessageAssembler receives
+// fragments under a CongestionWindow, so that mirroring never queues behind them. MessageAssembler receives
 // those.
 //
 // The waiting messages form flows, which share the window by weighted fair queueing.
@@ -31,12 +32,13 @@ class LinkScheduler {
   using Ids = std::span<const InFlightMessages::Id>;
 
   LinkScheduler(NodeId node, Runtime& runtime, Transport& transport, const ClusterMap& map,
-                const LeaseTable& leases, InFlightMessages& in_flight)
+                const LeaseTable& leases, const ElapsedClock& elapsed_clock, InFlightMessages& in_flight)
       : node_(node),
         runtime_(runtime),
         transport_(transport),
         map_(map),
         leases_(leases),
+        elapsed_clock_(elapsed_clock),
         in_flight_(in_flight) {}
 
   [[nodiscard]] bool is_paced(NodeId receiver, const wire::PeerMessage& message) const;
@@ -119,6 +121,7 @@ class LinkScheduler {
   Transport& transport_;
   const ClusterMap& map_;
   const LeaseTable& leases_;
+  const ElapsedClock& elapsed_clock_;
   InFlightMessages& in_flight_;
   std::set<NodeId> fragment_receivers_;
   // Of messages and fragments. The random start tells them from those of an earlier process.
@@ -130,7 +133,7 @@ class LinkScheduler {
   size_t queued_bytes_ = 0;
   std::map<NodeId, size_t> queued_bytes_by_receiver_;
 
-  TransferWindow window_;
+  CongestionWindow window_{kTransferWindowOptions};
   // By sequence number.
   FragmentMap unacknowledged_fragments_;
   // Of those that are not late.

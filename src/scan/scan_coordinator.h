@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "scan/elapsed_clock.h"
+#include "common/elapsed_clock.h"
 #include "scan/owner_snapshot_opener.h"
 #include "scan/snapshot_opener.h"
 #include "scan/snapshot_reader.h"

@@ -89,6 +89,22 @@ TEST_F(FragmentTest, BlockedTargetDelaysNoOtherAndIsDropped) {
   EXPECT_EQ(sender.get_queued_bytes(), 0);
 }
 
+TEST_F(FragmentTest, TargetThatDoesNotAcknowledgeLeavesTheWindowMoving) {
+  transport.deliver = [this](PeerId target, const wire::PeerMessage& message) {
+    const bool is_ack = message.fetch_reply().fragment().total_bytes() == 0;
+    if (target == 1 && !is_ack) return;
+    runtime.schedule(2ms, [this, message = message]() mutable { receiver.handle_message(1, message); });
+  };
+  sender.set_rate(0);
+  queue_reply(1, 1'000'000);
+  queue_reply(2, 100'000);
+  runtime.run_for(1ms);
+  sender.set_rate(10'000'000);
+  sender.set_window(4ms);
+  runtime.run_for(100ms);
+  EXPECT_THAT(sizes, ElementsAre(100'000));
+}
+
 TEST_F(FragmentTest, DuplicatesAreIgnoredAndALossFailsTheFetchAtOnce) {
   transport.deliver = [this](PeerId target, wire::PeerMessage message) {
     const wire::FetchReply::Fragment& fragment = message.fetch_reply().fragment();

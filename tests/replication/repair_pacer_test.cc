@@ -25,6 +25,8 @@ struct LinkOptions {
   Duration mean_pause{};
   // Added to each round trip in proportion to the link's recent utilization, as by tunnels on busy CPUs.
   Duration full_load_delay{};
+  // Added to the round trips of the first node for 9 tenths of each second, as by a hypervisor.
+  Duration starvation_delay{};
   ControlOptions control;
   // Data beyond this much of the queue waits at its senders, so heartbeats overtake it.
   Duration buffer = Duration::max();
@@ -54,14 +56,15 @@ class SimulatedLink {
       idle_time_ = runtime_.now() + get_queue() + std::chrono::ceil<Duration>(send_time);
       utilization_ += send_time / kUtilizationPeriod;
       // Each node sends to its own counterpart.
-      runtime_.schedule(get_queue() + get_path_delay() + draw_exponential(options.mean_jitter),
-                        [this, target, sequence = message.fetch_reply().fragment().sequence()] {
-                          pacers_[target - options.node_count - 1].get_link_sender().handle_ack(sequence);
-                        });
+      runtime_.schedule(
+          get_queue() + get_path_delay(target - options.node_count) + draw_exponential(options.mean_jitter),
+          [this, target, sequence = message.fetch_reply().fragment().sequence()] {
+            pacers_[target - options.node_count - 1].get_link_sender().handle_ack(sequence);
+          });
     };
     for (NodeId node = 1; node <= options.node_count; ++node) {
       pacers_.emplace_back(node, options.control, kInterval, runtime_, BulkServices{runtime_, transport_},
-                           map_);
+                           map_, elapsed_clock_);
       runtime_.schedule(kInterval * node / options.node_count, [this, node] { run_interval(node); });
     }
     send_live_data();
@@ -97,8 +100,10 @@ class SimulatedLink {
  private:
   [[nodiscard]] Duration get_queue() const { return std::max(0ns, idle_time_ - runtime_.now()); }
 
-  [[nodiscard]] Duration get_path_delay() const {
-    return options.round_trip_time + std::chrono::ceil<Duration>(options.full_load_delay * utilization_);
+  [[nodiscard]] Duration get_path_delay(NodeId node) const {
+    const bool is_starved = node == 1 && runtime_.now() % 1s >= 100ms;
+    return options.round_trip_time + (is_starved ? options.starvation_delay : 0ns) +
+           std::chrono::ceil<Duration>(options.full_load_delay * utilization_);
   }
 
   [[nodiscard]] Duration get_live_delay() const {
@@ -135,7 +140,7 @@ class SimulatedLink {
     }
     const Duration pause = draw_exponential(options.mean_pause);
     for (NodeId peer = options.node_count + 1; peer <= 2 * options.node_count; ++peer) {
-      const Duration round_trip_time = get_path_delay() + std::min(get_queue(), options.buffer) + pause +
+      const Duration round_trip_time = get_path_delay(node) + std::min(get_queue(), options.buffer) + pause +
                                        draw_exponential(options.mean_jitter);
       // The echo waits for the peer's next heartbeat.
       runtime_.schedule(
@@ -154,6 +159,7 @@ class SimulatedLink {
   ManualRuntime runtime_;
   CallbackTransport transport_;
   ClusterMap map_;
+  ElapsedClock elapsed_clock_{runtime_};
   std::deque<RepairPacer> pacers_;
   Time idle_time_{};
   double live_backlog_bytes_ = 0;
@@ -183,10 +189,30 @@ TEST(RepairPacer, JitterAndPausesAreNotLoad) {
   }
 }
 
-TEST(RepairPacer, MillisecondOfDelayThatGrowsWithTheRateIsNoQueue) {
-  SimulatedLink link({.bytes_per_second = 100e6, .mean_jitter = 300us, .full_load_delay = 1ms});
-  link.measure(5s);
-  EXPECT_GT(link.measure(15s).utilization, 0.9);
+TEST(RepairPacer, StartsWithinASecondAndItsQueueDoesNotGrow) {
+  for (const uint32_t node_count : {1, 3, 24}) {
+    SimulatedLink link({.bytes_per_second = 25e6, .node_count = node_count});
+    link.measure(1s);
+    EXPECT_GT(link.measure(1s).utilization, 0.95);
+    link.measure(30s);
+    EXPECT_LT(link.measure(5s).p99_queue, 3ms);
+  }
+}
+
+TEST(RepairPacer, DelayThatGrowsWithTheRateIsNoQueue) {
+  for (const Duration delay : {1ms, 2ms}) {
+    SimulatedLink link({.bytes_per_second = 100e6, .mean_jitter = 300us, .full_load_delay = delay});
+    link.measure(2s);
+    EXPECT_GT(link.measure(8s).utilization, 0.95);
+  }
+}
+
+TEST(RepairPacer, StarvedSourceKeepsAShare) {
+  SimulatedLink link({.bytes_per_second = 50e6, .node_count = 6, .starvation_delay = 7ms});
+  link.measure(3s);
+  const auto steady = link.measure(10s);
+  EXPECT_GT(steady.utilization, 0.9);
+  EXPECT_GT(steady.fairness, 0.25);
 }
 
 TEST(RepairPacer, LongerRouteIsNotLoad) {

@@ -54,6 +54,16 @@ class LinkReadTest : public ScenarioTest {
     });
   }
 
+  void run_traffic() {
+    for (Duration time{}; time < kLoadDuration; time += 1ms) {
+      for (Traffic& traffic : traffic_) {
+        if (time % traffic.interval == 0ns) start_call(traffic);
+      }
+      run_for(1ms);
+    }
+    run_for(15s);
+  }
+
   // Runs the added traffic beside other offices' commits and small reads, which must not suffer.
   void run_beside_counters() {
     const Traffic& commits = add_traffic(10ms, [this,
@@ -64,13 +74,7 @@ class LinkReadTest : public ScenarioTest {
     });
     const Traffic& small_reads = add_gets(100ms, {"north/document"});
     const std::vector<Epoch> epochs = list_epochs();
-    for (Duration time{}; time < kLoadDuration; time += 1ms) {
-      for (Traffic& traffic : traffic_) {
-        if (time % traffic.interval == 0ns) start_call(traffic);
-      }
-      run_for(1ms);
-    }
-    run_for(15s);
+    run_traffic();
     EXPECT_EQ(list_epochs(), epochs);
     for (const Traffic* traffic : {&commits, &small_reads}) {
       EXPECT_EQ(traffic->succeeded_count, traffic->started_count);
@@ -133,6 +137,19 @@ TEST_F(LinkReadTest, LargeReadsOfCountersPassThoseOfReports) {
   EXPECT_EQ(counters.succeeded_count, counters.started_count);
   EXPECT_LT(counters.max_latency, 200ms);
   EXPECT_GT(reports.succeeded_count, 0);
+}
+
+TEST_F(LinkReadTest, LargeGetsUseTheLinkAfterItsLatencyRises) {
+  v1::GetRequest request;
+  request.add_keys("north/photo");
+  add_south_client().get(request, {}, [](const auto&) {});
+  run_for(1s);
+  get_network().add_fault({.sources = get_cluster().list_nodes(kNorth),
+                           .targets = get_cluster().list_nodes(kSouth),
+                           .extra_latency = 20ms});
+  const Traffic& flood = add_gets(25ms, {"north/photo"});
+  run_traffic();
+  EXPECT_GT(flood.succeeded_count, kMaxPhotoCount / 2);
 }
 
 TEST_F(LinkReadTest, ReplyThatLosesAFragmentIsSentAgain) {

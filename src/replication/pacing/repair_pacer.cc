@@ -9,12 +9,11 @@
 namespace twinstore {
 namespace {
 
-// In bytes per second. The link's rates are those of a whole site.
-constexpr double kInitialLinkRate = 1e6;
-constexpr double kMinLinkRate = kInitialLinkRate / 8;
+// In bytes per second. The link's rate is that of a whole site.
+constexpr double kMinLinkRate = 125e3;
 constexpr double kUnpacedRate = 1e12;
-// Fragments leave this much faster than the window's rate, so that the acknowledgements set the pace.
-constexpr double kPacingFactor = 1.5;
+// After yielding, the maximum rate across the link grows by this factor in each interval.
+constexpr double kRecoveryFactor = 1.15;
 // At a fixed rate, the window covers the round trip and this much.
 constexpr Duration kFixedRateWindowSlack = 40ms;
 // The link is full if it delays every fragment of an interval by this much. That holds for kLinkFullPeriod.
@@ -30,12 +29,13 @@ constexpr int kRecentIntervalCount = 10;
 }  // namespace
 
 RepairPacer::RepairPacer(NodeId node, ControlOptions options, Duration heartbeat_interval, Runtime& runtime,
-                         BulkServices bulk, const ClusterMap& map)
+                         BulkServices bulk, const ClusterMap& map, const ElapsedClock& elapsed_clock)
     : node_(node),
       options_(options),
       heartbeat_interval_(heartbeat_interval),
       runtime_(runtime),
       map_(map),
+      elapsed_clock_(elapsed_clock),
       link_{.sender{bulk.runtime, bulk.transport}},
       site_{.sender{bulk.runtime, bulk.transport}} {}
 
@@ -69,6 +69,7 @@ void RepairPacer::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbe
   peer.repair = heartbeat.repair();
   peer.heartbeat_time = runtime_.now();
   if (!round_trip_time) return;
+  if (is_remote(sender)) link_jitter_.add_sample(*round_trip_time);
   // An echo that waited longer than an interval shows that the next heartbeat is late.
   const Duration sample =
       *round_trip_time + std::max<Duration>(0ns, heartbeat.echo_delay_us() * 1us - heartbeat_interval_);
@@ -78,12 +79,13 @@ void RepairPacer::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbe
 
 void RepairPacer::fill_heartbeat(wire::Heartbeat& heartbeat) const {
   const auto get_queue_ms = [](const Path& path, double rate) {
-    const double seconds = static_cast<double>(path.sender.get_queued_bytes()) / rate;
+    const double seconds = static_cast<double>(path.sender.get_queued_bytes()) / std::max(rate, 1.0);
     return static_cast<uint32_t>(std::min(seconds * 1000, double{UINT32_MAX}));
   };
   if (link_.is_active) {
-    heartbeat.mutable_repair()->set_link_bytes_per_second(static_cast<uint64_t>(link_window_.get_rate()));
-    heartbeat.mutable_repair()->set_link_queue_ms(get_queue_ms(link_, link_window_.get_rate()));
+    heartbeat.mutable_repair()->set_link_bytes_per_second(
+        static_cast<uint64_t>(link_.sender.get_window_rate()));
+    heartbeat.mutable_repair()->set_link_queue_ms(get_queue_ms(link_, link_.sender.get_window_rate()));
   }
   if (site_.is_active)
     heartbeat.mutable_repair()->set_site_queue_ms(get_queue_ms(site_, site_rate_.get_rate()));
@@ -119,7 +121,7 @@ void RepairPacer::adjust(const LiveTraffic& live) {
 }
 
 double RepairPacer::compute_mean_link_rate() const {
-  double rate_sum = link_window_.get_rate();
+  double rate_sum = link_.sender.get_window_rate();
   int sender_count = 1;
   for (const auto& [id, peer] : peers_) {
     if (!is_recent(peer.heartbeat_time) || peer.repair.link_bytes_per_second() == 0 || is_remote(id))
@@ -131,28 +133,26 @@ double RepairPacer::compute_mean_link_rate() const {
 }
 
 uint64_t RepairPacer::adjust_link(const LiveTraffic& live) {
-  const std::optional<Duration> ack_delay = link_.sender.take_ack_delay();
-  const bool must_yield = update_link_yielding(live, ack_delay);
-  if (ack_delay) link_.round_trip_time = std::min(*ack_delay, link_.round_trip_time.value_or(*ack_delay));
+  FragmentSender& sender = link_.sender;
+  const bool must_yield = update_link_yielding(live, sender.take_ack_delay());
   const uint64_t sent_bytes = finish_interval(link_);
-  const double site_node_count = std::max(1.0, static_cast<double>(map_.get_nodes().size()) / 2);
-  link_window_.add_sample({.interval = heartbeat_interval_,
-                           .round_trip_time = link_.previous_round_trip_time,
-                           .has_queued_data = link_.sender.get_queued_bytes() > 0,
-                           .sent_bytes = sent_bytes,
-                           .initial_rate = kInitialLinkRate / site_node_count,
-                           .min_rate = kMinLinkRate / site_node_count,
-                           .mean_rate = compute_mean_link_rate(),
-                           .must_yield = must_yield});
-  const Duration round_trip_time = link_window_.get_min_round_trip_time();
-  if (options_.resync_pacing == ResyncPacing::kDelay) {
-    link_.sender.set_rate(kPacingFactor * link_window_.get_rate());
-    link_.sender.set_window(std::chrono::ceil<Duration>(round_trip_time / kPacingFactor));
-  } else {
+  if (options_.resync_pacing != ResyncPacing::kDelay) {
     const bool is_paced = options_.resync_pacing != ResyncPacing::kOff;
-    link_.sender.set_rate(is_paced ? static_cast<double>(options_.resync_bytes_per_second) : kUnpacedRate);
-    link_.sender.set_window(round_trip_time + kFixedRateWindowSlack);
+    sender.set_rate(is_paced ? static_cast<double>(options_.resync_bytes_per_second) : kUnpacedRate);
+    sender.set_window(std::min(link_round_trip_time_.get_minimum(), link_.previous_round_trip_time) +
+                      kFixedRateWindowSlack);
+    sender.adapt_window(std::nullopt);
+    return sent_bytes;
   }
+  const double min_rate = kMinLinkRate / std::max(1.0, static_cast<double>(map_.get_nodes().size()) / 2);
+  max_link_rate_ =
+      must_yield ? std::min(max_link_rate_, sender.get_window_rate()) / 2 : max_link_rate_ * kRecoveryFactor;
+  max_link_rate_ = std::clamp(max_link_rate_, min_rate, kUnpacedRate);
+  sender.set_rate(max_link_rate_);
+  sender.adapt_window({{.cluster_time_offset = elapsed_clock_.get_micros() * 1us - runtime_.now(),
+                        .min_rate = min_rate,
+                        .mean_rate = compute_mean_link_rate(),
+                        .heartbeat_jitter = link_jitter_.get_jitter()}});
   return sent_bytes;
 }
 

@@ -1,14 +1,15 @@
 #pragma once
 
 #include <array>
+#include <limits>
 #include <map>
 
 #include "cluster/cluster_map.h"
 #include "common/control_options.h"
+#include "common/elapsed_clock.h"
 #include "common/rolling_minimum.h"
 #include "replication/pacing/fetch_scheduler.h"
 #include "replication/pacing/fragment_sender.h"
-#include "replication/pacing/link_window.h"
 #include "replication/pacing/live_traffic.h"
 #include "replication/pacing/read_delay.h"
 #include "replication/pacing/site_rate.h"
@@ -21,7 +22,7 @@ class RepairPacer final : public ResyncPacer {
  public:
   // The thread of `bulk` stops before the pacer is destroyed.
   RepairPacer(NodeId node, ControlOptions options, Duration heartbeat_interval, Runtime& runtime,
-              BulkServices bulk, const ClusterMap& map);
+              BulkServices bulk, const ClusterMap& map, const ElapsedClock& elapsed_clock);
   void set_options(ControlOptions options, Duration heartbeat_interval) {
     options_ = options;
     heartbeat_interval_ = heartbeat_interval;
@@ -80,15 +81,18 @@ class RepairPacer final : public ResyncPacer {
   Duration heartbeat_interval_;
   Runtime& runtime_;
   const ClusterMap& map_;
+  const ElapsedClock& elapsed_clock_;
   FetchScheduler scheduler_{runtime_};
   Path link_;
   Path site_;
-  LinkWindow link_window_;
+  // In bytes per second. It falls while the repairs yield the link.
+  double max_link_rate_ = std::numeric_limits<double>::infinity();
+  JitterMeter link_jitter_;
   SiteRate site_rate_;
   ReadDelay read_delay_;
   // On both paths.
   double sent_bytes_per_second_ = 0;
-  // Unlike the minimum of `link_window_`, it does not adopt a queue that lasts for seconds.
+  // Unlike the base delay of a CongestionWindow, it does not adopt the queue of live traffic.
   RollingMinimum link_round_trip_time_;
   // The link counts as full until this time.
   Time link_full_until_ = Time::min();

@@ -62,15 +62,14 @@ void ValueSender::send_fragments() {
   }
   for (const auto& [id, pointer] : transfers_) {
     Transfer& transfer = *pointer.lock();
-    while (!transfer.is_sent() && !transfer.crosses_link_)
-      send_fragment(transfer, TransferWindow::kMaxFragmentBytes);
+    while (!transfer.is_sent() && !transfer.crosses_link_) send_fragment(transfer, kMaxTransferFragmentBytes);
     while (!transfer.is_sent() && link_bytes < window_.get_bytes()) {
       const size_t offset = transfer.sent_bytes_;
-      send_fragment(transfer, window_.get_fragment_bytes());
+      send_fragment(transfer, get_transfer_fragment_bytes(window_));
       link_bytes += transfer.sent_bytes_ - offset;
     }
   }
-  window_.finish_sending(link_bytes, context_.runtime.now());
+  window_.finish_sending(link_bytes >= window_.get_bytes());
 }
 
 void ValueSender::send_fragment(Transfer& transfer, size_t max_bytes) {
@@ -120,10 +119,13 @@ void ValueSender::handle_ack(NodeId sender, const wire::ValueAck& ack) {
   // It falls if the recipient has restarted.
   recipient->second = std::min<size_t>(ack.received_bytes(), transfer->bytes_->size());
   if (transfer->crosses_link_ && transfer->get_unacknowledged_bytes() < unacknowledged_bytes) {
+    const Time send_time(ack.send_time());
+    const Duration loop_delay = ack.loop_delay_us() * 1us + context_.runtime.get_load().queueing_delay;
     window_.handle_ack({.bytes = unacknowledged_bytes - transfer->get_unacknowledged_bytes(),
-                        .round_trip = now - Time(ack.send_time()),
-                        .loop_delay = ack.loop_delay_us() * 1us + context_.runtime.get_load().queueing_delay,
-                        .heartbeat_round_trip = context_.leases.get_round_trip_time(sender)},
+                        .send_time = send_time,
+                        .round_trip = subtract_loop_delay(now - send_time, loop_delay,
+                                                          context_.leases.get_round_trip_time(sender)),
+                        .cluster_time = context_.elapsed_clock.get_micros() * 1us},
                        now);
   }
   if (transfer->get_min_received_bytes() > min_received_bytes) {
@@ -142,7 +144,7 @@ void ValueSender::tick() {
     const std::shared_ptr<Transfer> transfer = pointer.lock();
     if (!transfer || transfer->get_min_received_bytes() >= transfer->sent_bytes_ ||
         now - transfer->progress_time_ <
-            std::max(kMinTimeout, kTimeoutRoundTrips * window_.get_last_round_trip()))
+            std::max(kMinTimeout, kTimeoutRoundTrips * window_.get_mean_round_trip()))
       continue;
     TWINSTORE_PROBE("values.transfer_timeout");
     // A member that lacks the value gets it from the owner, with the entry.
