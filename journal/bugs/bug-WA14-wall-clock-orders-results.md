@@ -1,6 +1,6 @@
 # WA14: four results depended on a wall clock
 
-Model-written. Found by reading [every use of the wall clock](../decisions/wall-clocks.md). None was reproduced on real processes, because the lab cannot step one process's clock.
+Model-written. Found by reading [every use of the wall clock](../decisions/wall-clocks.md). None was reproduced on real processes.
 
 | Effect of a wrong clock | Fix | Test |
 |---|---|---|

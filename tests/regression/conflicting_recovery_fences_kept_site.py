@@ -120,4 +120,5 @@ def is_record_lost() -> bool:
             return lab.run_cli_command("status").returncode != 0 or lab.get_value(KEY, "south-01") != "kept"
 
 
-run_script(is_record_lost)
+if __name__ == "__main__":
+    run_script(is_record_lost)

@@ -1,0 +1,25 @@
+"""Each site recovers alone, the later one with a wall clock that is behind. Once both run, only one may commit."""
+
+import tempfile
+from pathlib import Path
+
+from conflicting_recovery_fences_kept_site import KEY, OPTIONS, TIMEOUT_S, create_conflict
+from lab_fixture import Lab, make_commit, make_put, poll_until, run_script
+from wall_clock_shim import WallClockShim
+
+
+def check_commits() -> bool:
+    with tempfile.TemporaryDirectory() as directory:
+        shim = WallClockShim(Path(directory))
+        with shim.preload_library(), Lab(OPTIONS, retry_s=TIMEOUT_S) as lab:
+            create_conflict(lab, shim)
+
+            def has_two_histories() -> bool:
+                nodes = ("north-01", "south-01")
+                codes = [lab.send_request(node, "Commit", make_commit(make_put(KEY, node))).code for node in nodes]
+                return codes == ["ok", "ok"] and all(lab.get_value(KEY, node) == node for node in nodes)
+
+            return bool(poll_until(has_two_histories, 30))
+
+
+run_script(check_commits)
