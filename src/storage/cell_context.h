@@ -3,6 +3,7 @@
 #include <rocksdb/env.h>
 #include <rocksdb/options.h>
 
+#include "storage/outcome_reader_pool.h"
 #include "storage/space_budget.h"
 
 namespace twinstore {
@@ -27,6 +28,7 @@ struct CellContext {
   // Of all sorted runs, including flushed ones that snapshots retain.
   std::atomic<uint64_t> run_bytes = 0;
   std::atomic<uint64_t> last_temporary_number = 0;
+  mutable OutcomeReaderPool outcome_readers;
 };
 
 inline constexpr std::string_view kTemporaryTableSuffix = ".tmp";

@@ -17,9 +17,7 @@ Result<RowState> find_outcome(const OutcomeFiles& files, std::string_view key, u
     if (allows_io) TWINSTORE_TRY_IO((*file)->load_filter());
     if (!(*file)->may_contain(hash)) continue;
     if (!allows_io) return RowState::kNeedsIo;
-    const auto cursor = (*file)->create_cursor({std::string(key), std::string(key) + '\0'});
-    if (cursor->is_valid()) return copy_row(cursor->get_row(), value);
-    TWINSTORE_TRY_IO(cursor->get_status());
+    if (Result<RowState> state = (*file)->find_row(key, value); state != RowState::kAbsent) return state;
   }
   return RowState::kAbsent;
 }

@@ -56,6 +56,11 @@ OutcomeFile::OutcomeFile(const CellContext& context, const std::string& director
   if (filter) filter_ = std::move(*filter);
 }
 
+OutcomeFile::~OutcomeFile() {
+  while (context_.outcome_readers.take_reader(this) != nullptr) {
+  }
+}
+
 bool OutcomeFile::may_contain(uint64_t hash) const { return !has_filter_ || filter_.may_contain(hash); }
 
 Result<> OutcomeFile::load_filter() const {
@@ -77,6 +82,25 @@ Result<> OutcomeFile::read_hashes(std::vector<uint64_t>& hashes) const {
       hashes.push_back(reader.read_integer<uint64_t>());
   }
   return cursor->get_status();
+}
+
+Result<RowState> OutcomeFile::find_row(std::string_view key, std::string& value) const {
+  std::unique_ptr<OutcomeReaderPool::Reader> reader = context_.outcome_readers.take_reader(this);
+  if (reader == nullptr) {
+    reader = std::make_unique<OutcomeReaderPool::Reader>(this, context_.outcome_options);
+    TWINSTORE_TRY_IO(convert_status(reader->table.Open(path_)));
+    reader->iterator.reset(reader->table.NewIterator({}));
+  }
+  rocksdb::Iterator& iterator = *reader->iterator;
+  iterator.Seek(key);
+  TWINSTORE_TRY_IO(convert_status(iterator.status()));
+  RowState state = RowState::kAbsent;
+  if (iterator.Valid() && iterator.key() == key) {
+    state = iterator.value().empty() ? RowState::kDeleted : RowState::kPresent;
+    if (state == RowState::kPresent) value = iterator.value().ToStringView().substr(1);
+  }
+  context_.outcome_readers.add_reader(std::move(reader));
+  return state;
 }
 
 std::unique_ptr<RowCursor> OutcomeFile::create_cursor(EncodedKeyRange range) const {

@@ -4,6 +4,7 @@
 
 #include "storage/key_filter.h"
 #include "storage/table_file.h"
+#include "storage/table_set.h"
 
 // Expiring cells, which are transaction outcomes, stay outside RocksDB in tables of one period each. Their
 // expiry therefore deletes files and rewrites nothing.
@@ -17,12 +18,14 @@ struct OutcomeFileInfo {
   uint64_t max_timestamp = 0;
 };
 
-// It holds no descriptor between reads. Thread-safe; all methods block, except the getters and may_contain().
+// It is open only during reads, and in the OutcomeReaderPool. Thread-safe; all methods block, except the
+// getters and may_contain().
 class OutcomeFile {
  public:
   // Without `filter`, load_filter() reads it from the file.
   OutcomeFile(const CellContext& context, const std::string& directory, OutcomeFileInfo info,
               std::optional<KeyFilter> filter = std::nullopt);
+  ~OutcomeFile();
 
   [[nodiscard]] const OutcomeFileInfo& get_info() const { return info_; }
   [[nodiscard]] const std::string& get_path() const { return path_; }
@@ -31,6 +34,8 @@ class OutcomeFile {
   Result<> load_filter() const;
   // Appends those of all keys and groups.
   Result<> read_hashes(std::vector<uint64_t>& hashes) const;
+  // Sets `value` if the row is present.
+  Result<RowState> find_row(std::string_view key, std::string& value) const;
   [[nodiscard]] std::unique_ptr<RowCursor> create_cursor(EncodedKeyRange range) const;
 
  private:
