@@ -11,6 +11,9 @@ namespace {
 // Small enough that a counter transaction never waits long behind one batch.
 constexpr size_t kMaxBatchRows = 500;
 constexpr size_t kMaxBatchBytes = size_t{512} << 10;
+// A row costs admission control two operations and a unit for each 2 KiB. A bulk load's batch stays below its
+// kLargeCost, from which slow commits run one at a time in the whole cluster.
+constexpr size_t kMaxBulkBatchCost = 500;
 // A keyspace with fewer volumes gets several partitions for each.
 constexpr size_t kMinPartitionCount = 32;
 // The rows that wait for their batch to fill. With many volumes, this limit makes batches smaller.
@@ -20,6 +23,12 @@ constexpr size_t kMaxBufferBytes = size_t{64} << 20;
 constexpr size_t kMaxBatchCount = 64;
 // One row may be far larger than kMaxBatchBytes.
 constexpr size_t kMaxQueuedBytes = kMaxBatchCount * kMaxBatchBytes;
+
+size_t estimate_cost(size_t row_count, size_t key_bytes, size_t record_bytes) {
+  // A row's condition repeats its key.
+  constexpr size_t kRowOverheadBytes = 8;
+  return 2 * row_count + (record_bytes + key_bytes + kRowOverheadBytes * row_count) / 2048;
+}
 
 void add_mutation(const v1::Record& record, v1::CommitRequest& request) {
   v1::Mutation& mutation = *request.add_mutations();
@@ -84,10 +93,14 @@ Result<> Importer::add_row(uint64_t line_number, v1::Record record,
   if (!partitions) return tl::unexpected(partitions.error());
   Partition& partition = (*partitions)[get_volume_index(record.key(), partitions->size())];
   const size_t size = record.ByteSizeLong();
-  if (partition.byte_count + size > kMaxBatchBytes || partition.keys.contains(record.key())) {
+  const size_t cost = estimate_cost(partition.rows.size() + 1, partition.key_bytes + record.key().size(),
+                                    partition.byte_count + size);
+  if (partition.byte_count + size > kMaxBatchBytes || (partition.is_bulk_load && cost > kMaxBulkBatchCost) ||
+      partition.keys.contains(record.key())) {
     if (auto started = start_batch(partition); !started) return started;
   }
   partition.byte_count += size;
+  partition.key_bytes += record.key().size();
   buffered_bytes_ += size;
   partition.keys.insert(record.key());
   partition.rows.push_back({line_number, std::move(record), expected_version});
@@ -145,6 +158,7 @@ Result<> Importer::start_batch(Partition& partition) {
   batches_.push_back({partition.last_batch, partition.byte_count});
   queued_bytes_ += partition.byte_count;
   partition.keys.clear();
+  partition.key_bytes = 0;
   buffered_bytes_ -= std::exchange(partition.byte_count, 0);
   return {};
 }

@@ -81,6 +81,7 @@ class Importer {
     std::vector<Row> rows;
     std::unordered_set<std::string> keys;
     size_t byte_count = 0;
+    size_t key_bytes = 0;
     bool is_bulk_load = false;
     // The next batch waits for this one.
     Batch last_batch;
