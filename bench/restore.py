@@ -3,6 +3,7 @@
 
 import argparse
 import base64
+import json
 import os
 import random
 import resource
@@ -79,6 +80,14 @@ def measure_command(lab: Lab, byte_count: int, counter: str, *arguments: object)
     )
 
 
+def check_records(lab: Lab, location: str) -> None:
+    """Fails unless the cluster has exactly the backup's records."""
+    command = ["backup", "restore", location, "--dry-run", "--json", "--config", str(lab.directory / "client.json")]
+    counts = json.loads(run_command([lab.programs / "twinstore", *command]))
+    if counts.pop("equalCount") == 0 or any(counts.values()):
+        raise BenchError(f"the cluster differs from {location}: {counts}")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("kinds", nargs="+", choices=["text", "random", "images"], help="of the records")
@@ -107,6 +116,7 @@ def main() -> None:
                             for command in commands:
                                 figures = measure_command(lab, byte_count, arguments.counter, *command)
                                 print(f"{programs} {kind} {command[-2]}: {figures}", flush=True)
+                            check_records(lab, location)
 
 
 if __name__ == "__main__":
