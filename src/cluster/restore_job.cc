@@ -66,7 +66,8 @@ Result<> check_job_allows_run(const RestoreJob& job, const v1::Restore& run) {
   if (std::ranges::none_of(job.remaining_ranges, contains_keys)) {
     return make_error(
         ErrorCode::kAlreadyExists,
-        "another run of job {} has finished some of these keys, and clients may have written them",
+        "another run of job {} has finished some of these keys, and clients may have written them; "
+        "restoring them again needs a new --job-name, which the command of release 0.3.0 lacks",
         run.job_id());
   }
   if (run.source_version() == job.source_version) return {};
