@@ -38,6 +38,8 @@ struct RestoreOptions {
   std::set<std::string, std::less<>> added_keyspaces;
   // No application will resend a transaction from before the backup.
   bool has_no_pending_resends = false;
+  // compare_backup() must read every record, because no restore follows.
+  bool is_dry_run = false;
   // If set, runs just before keys take writes again, with the id of their restore. A run without any restore
   // calls it once, with an empty id.
   std::function<Result<>(const std::string& restore_id)> prepare_service;
@@ -45,6 +47,8 @@ struct RestoreOptions {
 
 // Verifies the whole backup and compares it with the cluster. Writes nothing. Like restore_backup(), it omits
 // the keys that an unfinished job, which `source.description.job_id` names, has released to clients.
+// Where the cluster has nothing to compare or to lose, it reads only the outcomes, and returns
+// `source.size_bounds`.
 Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
                                      const BackupObserver& observer,
                                      const RestoreOptions& restore_options = {});

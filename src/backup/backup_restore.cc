@@ -1,14 +1,16 @@
 #include <thread>
 
 #include "backup/backup.h"
+#include "backup/outcome_pass.h"
 #include "backup/range_merger.h"
+#include "backup/record_writer.h"
+#include "backup/repository.h"
 #include "backup/restore_marker.h"
 #include "backup/restore_session.h"
 #include "backup/stored_record_reader.h"
 #include "cluster/restore_job.h"
 #include "common/key_range.h"
 #include "common/keys.h"
-#include "common/text.h"
 #include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {
@@ -17,9 +19,6 @@ namespace {
 // The time within which a client may resend a transaction.
 constexpr Duration kResendPeriod = 24h;
 constexpr Duration kKeyspacePollInterval = 50ms;
-constexpr Duration kFreeSpacePollInterval = 2s;
-// The cluster keeps a snapshot this long after its latest page.
-constexpr Duration kSnapshotLifetime = 60s;
 
 // Calls `visit` with each keyspace of the cluster in `range`, until it fails.
 Result<> visit_keyspaces(BlockingClient& client, CallOptions options, const KeyRange& range,
@@ -135,73 +134,56 @@ Result<> check_finished_keys(const RestorePlan& plan, ExistingRecords existing,
                            : fmt::format("finished, and this run would change {} records", change_count));
 }
 
-// Fails if the restore of `range` brings a write of a commit whose outcome key the cluster cannot store. Once
-// that keyspace was added, a resend would find no outcome.
-Result<> check_outcome_keyspaces(const wire::StoredOutcome& outcome, const KeyRange& range,
+// Fails if the restore brings a write of a commit whose outcome key the cluster cannot store. Once that
+// keyspace was added, a resend would find no outcome.
+Result<> check_outcome_keyspaces(const RestoreCounts& comparison,
                                  const std::function<bool(const std::string&)>& has_keyspace) {
-  const auto check_commit = [&](const wire::StoredOutcome& commit) -> Result<> {
-    if (!is_committed(commit) || !commit.has_outcome_key()) return {};
-    const std::string keyspace(get_keyspace_name(commit.names(0)));
-    const auto is_restored = [&](const WriteSpan& span) {
-      return span.state != kReverted && !span.keys.intersect(range).is_empty();
+  const auto missing = std::ranges::find_if_not(comparison.outcome_keyspaces(), has_keyspace);
+  if (missing == comparison.outcome_keyspaces().end()) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "a transaction in the backup has its outcome key in keyspace {0}, which the cluster lacks, so a "
+      "resend could apply again. Create it with `twinstore keyspace add {0} --volumes N`, or have the "
+      "applications discard their unanswered transactions, and add --no-pending-resends",
+      *missing);
+}
+
+// Whether the range has no record and its keyspaces have no outcome, so that no restore can destroy anything.
+Result<bool> is_range_unused(BlockingClient& client, CallOptions options, const v1::Restore& range,
+                             const VolumeCounts& volume_counts) {
+  for (const std::string& keyspace : list_keyspaces(volume_counts, {&range, 1})) {
+    for (v1::ScanRequest scan :
+         {make_range_scan(narrow_to_keyspace(range, keyspace)), make_outcome_scan(keyspace)}) {
+      StoredRecordReader reader(client, options, std::move(scan));
+      const Result<const v1::Record*> first = reader.peek_record();
+      if (!first || *first != nullptr) return first.map([](const auto*) { return false; });
+    }
+  }
+  return true;
+}
+
+// Whether a pass over the records could only find a damaged chunk, which the writing pass finds too.
+Result<bool> can_omit_comparison(BlockingClient& client, CallOptions options, const RestoreSource& source,
+                                 const RestorePlan& plan,
+                                 const std::function<bool(const std::string&)>& has_keyspace) {
+  if (!source.size_bounds || plan.job.state != RestoreJobState::kNew ||
+      !std::ranges::all_of(source.size_bounds->keyspace_bytes(),
+                           [&](const auto& entry) { return has_keyspace(entry.first); }))
+    return false;
+  return is_range_unused(client, options, source.description, plan.volume_counts).map([&](bool is_unused) {
+    return is_unused && source.repository->has_all_chunks(*source.base).value_or(false);
+  });
+}
+
+BackupObserver make_thread_safe_observer(const BackupObserver& observer) {
+  const auto add_lock = [mutex = std::make_shared<std::mutex>()](const auto& report) {
+    return [mutex, &report](const std::string& message) {
+      const std::scoped_lock lock(*mutex);
+      report(message);
     };
-    if (has_keyspace(keyspace) || std::ranges::none_of(decode_spans(commit), is_restored)) return {};
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "a transaction in the backup has its outcome key in keyspace {0}, which the cluster lacks, so a "
-        "resend could apply again. Create it with `twinstore keyspace add {0} --volumes N`, or have the "
-        "applications discard their unanswered transactions, and add --no-pending-resends",
-        keyspace);
   };
-  Result<> checked = check_commit(outcome);
-  for (const wire::StoredOutcome& other : outcome.other_commits())
-    checked = checked.and_then([&] { return check_commit(other); });
-  return checked;
-}
-
-Result<> restore_outcomes(BlockingClient& client, CallOptions options, const RestoreSource& source,
-                          const BackupObserver& observer, RestoreSession& session, RestorePhase phase) {
-  return visit_keyspaces(
-      client, options, KeyRange::from_bounds(session.get_restore()), [&](const std::string& keyspace) {
-        observer.report_progress("restoring the transaction outcomes of keyspace " + keyspace);
-        return session.restore_outcomes(phase, keyspace, std::bind_front(source.read_outcomes, keyspace));
-      });
-}
-
-// Writes the records of the first of `sessions`, all of which have marked their outcomes. Only they can
-// delete their keys, so on a full disk they all first delete what they replace. `deletions` has one element
-// for each.
-Result<RestoreCounts> write_records(RangeMerger& merger, std::span<const RestoreSession> sessions,
-                                    std::span<RestoreCounts> deletions, const RestoreCounts& comparison,
-                                    CallOptions options, const BackupObserver& observer) {
-  const v1::Restore& restore = sessions.front().get_restore();
-  Result<RestoreCounts> counts = merger.merge_range(restore, comparison);
-  // A merge itself retries a busy refusal.
-  const auto is_disk_full = [&] { return !counts && counts.error().code == ErrorCode::kResourceExhausted; };
-  if (!is_disk_full()) return counts;
-  if (restore.keeps_existing() || restore.refuses_existing()) {
-    counts.error().message +=
-        ". With --existing replace, the restore deletes the records that the backup lacks";
-    return counts;
-  }
-  observer.report_notice(counts.error().message + "; first deleting the records that the restore replaces");
-  for (size_t index = 0; index < sessions.size(); ++index) {
-    Result<RestoreCounts> deleted = merger.free_space(sessions[index].get_restore(), comparison);
-    if (!deleted) return deleted;
-    // The later merge counts the other records.
-    deleted->clear_missing_count();
-    deleted->clear_equal_count();
-    deleted->clear_different_count();
-    add_restore_counts(deletions[index], *deleted);
-  }
-  // The disks free the space in the background, once every earlier snapshot is released or has expired.
-  for (const auto deadline = std::chrono::steady_clock::now() + kSnapshotLifetime + options.timeout;
-       is_disk_full() && std::chrono::steady_clock::now() < deadline;) {
-    observer.report_progress("waiting: " + counts.error().message);
-    std::this_thread::sleep_for(kFreeSpacePollInterval);
-    counts = merger.merge_range(restore, comparison);
-  }
-  return counts;
+  return {.report_notice = add_lock(observer.report_notice),
+          .report_progress = add_lock(observer.report_progress)};
 }
 
 }  // namespace
@@ -210,31 +192,22 @@ Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options
                                      const BackupObserver& observer, const RestoreOptions& restore_options) {
   const Result<RestorePlan> plan = plan_restore(client, options, source);
   if (!plan) return tl::unexpected(plan.error());
-  bool has_old_outcomes = false;
-  // It is returned last, because a keyspace that has records needs other advice.
-  Result<> names_checked;
-  const auto check_outcome = [&](const v1::Record& cell) -> Result<> {
-    const std::optional<wire::StoredOutcome> outcome = parse_outcome(cell.value().data());
-    if (!outcome)
-      return make_error(ErrorCode::kDataLoss, "the backup's cell {} is not a stored outcome",
-                        quote_text(cell.key()));
-    has_old_outcomes = has_old_outcomes || (is_old_outcome(*outcome) && is_committed(*outcome));
-    if (restore_options.has_no_pending_resends || !names_checked) return {};
-    names_checked = check_outcome_keyspaces(
-        *outcome, KeyRange::from_bounds(source.description), [&](const std::string& name) {
-          return plan->volume_counts.contains(name) || restore_options.added_keyspaces.contains(name);
-        });
-    return {};
+  Result<RestoreCounts> outcomes = check_outcomes(client, options, source, observer, restore_options.nodes);
+  if (!outcomes) return outcomes;
+  const auto has_keyspace = [&](const std::string& name) {
+    return plan->volume_counts.contains(name) || restore_options.added_keyspaces.contains(name);
   };
-  Result<> verified;
-  for (const auto& [keyspace, volume_count] : source.volume_counts) {
-    if (verified && KeyRange::from_bounds(source.description).overlaps_keyspace(keyspace))
-      verified = source.read_outcomes(keyspace, check_outcome);
-  }
+  // It is returned last, because a keyspace that has records needs other advice.
+  Result<> names_checked =
+      restore_options.has_no_pending_resends ? Result<>() : check_outcome_keyspaces(*outcomes, has_keyspace);
+  const Result<bool> omits_comparison =
+      restore_options.is_dry_run ? false : can_omit_comparison(client, options, source, *plan, has_keyspace);
+  if (!omits_comparison) return tl::unexpected(omits_comparison.error());
+  RestoreCounts total = *omits_comparison ? source.size_bounds.value_or(RestoreCounts()) : RestoreCounts();
+  total.set_has_old_outcomes(outcomes->has_old_outcomes());
+  if (*omits_comparison) return names_checked.map([&] { return total; });
+
   RangeMerger merger(client, options, source, observer, restore_options, plan->volume_counts, "checked");
-  if (!verified) return tl::unexpected(verified.error());
-  RestoreCounts total;
-  total.set_has_old_outcomes(has_old_outcomes);
   const bool is_continued = plan->job.state == RestoreJobState::kUnfinished;
   if (is_continued)
     total.mutable_finished_keyspaces()->Add(plan->finished_keyspaces.begin(), plan->finished_keyspaces.end());
@@ -290,7 +263,9 @@ Result<> check_resend_safety(BlockingClient& client, CallOptions options, const 
 
 Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
                                      ExistingRecords existing, const RestoreCounts& comparison,
-                                     const BackupObserver& observer, const RestoreOptions& restore_options) {
+                                     const BackupObserver& sequential_observer,
+                                     const RestoreOptions& restore_options) {
+  const BackupObserver observer = make_thread_safe_observer(sequential_observer);
   Result<RestorePlan> plan = wait_for_complete_plan(client, options, source, comparison);
   if (!plan) return tl::unexpected(plan.error());
   const auto prepare_service = [&](const std::string& restore_id) {
@@ -317,44 +292,43 @@ Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options
   const Result<VolumeCounts> volume_counts = fetch_restores(client, options).map(get_initial_volume_counts);
   if (!volume_counts) return tl::unexpected(volume_counts.error());
 
-  // A transaction may span keyspaces, so all are marked before any takes writes.
   for (RestoreSession& session : *sessions) {
-    if (existing == ExistingRecords::kKeep) {
-      // Other clients may have written since `comparison`, and now they cannot.
-      v1::Restore range = session.get_restore();
-      range.clear_id();
-      Result<RestoreCounts> compared =
-          RangeMerger(client, options, source, observer, restore_options, *volume_counts, "compared")
-              .merge_range(range, comparison, std::bind_front(&RestoreSession::record_difference, &session));
-      if (!compared) return compared;
-    }
-    if (Result<> marked = restore_outcomes(client, options, source, observer, session, RestorePhase::kMark);
-        !marked)
-      return tl::unexpected(marked.error());
+    if (existing != ExistingRecords::kKeep) break;
+    // Other clients may have written since `comparison`, and now they cannot.
+    v1::Restore range = session.get_restore();
+    range.clear_id();
+    Result<RestoreCounts> compared =
+        RangeMerger(client, options, source, observer, restore_options, *volume_counts, "compared")
+            .merge_range(range, comparison, std::bind_front(&RestoreSession::record_difference, &session));
+    if (!compared) return compared;
   }
+  const auto run_phase = [&](std::span<const RestoreSession> selected, RestorePhase phase) {
+    return restore_outcomes(client, options, source, observer, restore_options.nodes, selected, phase);
+  };
+  // A transaction may span keyspaces, so all are marked before any takes writes.
+  if (Result<> marked = run_phase(*sessions, RestorePhase::kMark); !marked)
+    return tl::unexpected(marked.error());
 
   RangeMerger merger(client, options, source, observer, restore_options, *volume_counts, "restored");
-  std::vector<RestoreCounts> deletions(sessions->size());
+  // This process alone is the bottleneck of one range.
+  const Result<v1::GetRoutesResponse> routes =
+      restore_options.nodes != nullptr ? client.get_routes(options) : v1::GetRoutesResponse();
+  if (!routes) return tl::unexpected(routes.error());
+  RecordWriter writer(merger, *sessions, *routes, comparison, options, observer);
   RestoreCounts total;
   total.mutable_finished_keyspaces()->Add(plan->finished_keyspaces.begin(), plan->finished_keyspaces.end());
   for (size_t index = 0; index < sessions->size(); ++index) {
     RestoreSession& session = (*sessions)[index];
-    Result<RestoreCounts> counts =
-        write_records(merger, std::span(*sessions).subspan(index), std::span(deletions).subspan(index),
-                      comparison, options, observer);
+    Result<RestoreCounts> counts = writer.write_records(index);
     if (!counts) return counts;
-    add_restore_counts(*counts, deletions[index]);
     add_restore_counts(total, *counts);
     const ImportCounts written{.written_count = counts->written_count(),
                                .max_version = counts->max_written_version()};
     const std::string keyspace(get_keyspace_name(session.get_restore().prefix()));
-    const Result<> finished =
-        session.finish_records(written)
-            .and_then([&] {
-              return restore_outcomes(client, options, source, observer, session, RestorePhase::kCopy);
-            })
-            .and_then([&] { return prepare_service(session.get_restore().id()); })
-            .and_then([&] { return session.finish_restore(written); });
+    const Result<> finished = session.finish_records(written)
+                                  .and_then([&] { return run_phase({&session, 1}, RestorePhase::kCopy); })
+                                  .and_then([&] { return prepare_service(session.get_restore().id()); })
+                                  .and_then([&] { return session.finish_restore(written); });
     if (!finished) return tl::unexpected(finished.error());
     if (index + 1 < sessions->size() && plan->ranges[index + 1].prefix() != plan->ranges[index].prefix())
       observer.report_notice(fmt::format("keyspace {} is restored", keyspace));

@@ -12,7 +12,7 @@ BaseReader::BaseReader(const Repository& repository, const RepositoryBase& base,
         : partition.keyspace().empty() ? KeyRange{std::string(kFirstRecordKey), std::string(kEndRecordKey)}
                                        : KeyRange::from_prefix(partition.keyspace() + '/');
     if (partition.has_origin() || range.intersect(keys).is_empty()) continue;
-    passed_readers_.push_back(&readers_.emplace_back(repository, base, index));
+    passed_readers_.push_back(&readers_.emplace_back(repository, base, index, range));
   }
 }
 

@@ -151,6 +151,18 @@ class PartitionWriter {
     return size;
   }
 
+  void add_to_section(const v1::Record& record) {
+    auto& sections = *summary_.mutable_sections();
+    if (sections.empty() || !record.key().starts_with(sections.rbegin()->start_key())) {
+      wire::PartitionSection& added = *sections.Add();
+      added.set_start_key(std::string(get_keyspace_name(record.key())) + '/');
+      added.set_first_chunk(chunk_count_);
+    }
+    wire::PartitionSection& section = *sections.rbegin();
+    section.set_record_count(section.record_count() + 1);
+    section.set_byte_count(section.byte_count() + record.ByteSizeLong());
+  }
+
   Result<wire::BaseChunk> scan_chunk() {
     wire::BaseChunk chunk;
     chunk.set_previous_key(last_key_);
@@ -181,6 +193,7 @@ class PartitionWriter {
         const Result<size_t> omitted_bytes = omit_shared_value(record);
         if (!omitted_bytes) return tl::unexpected(omitted_bytes.error());
         byte_count -= *omitted_bytes;
+        if (partition_.keyspace().empty()) add_to_section(record);
         *chunk.add_records() = std::move(record);
       }
     }
@@ -301,6 +314,10 @@ Result<std::pair<RepositoryBase::Partition, Timestamp>> write_partition(const Re
     partition.set_large_byte_count(last.total_large_byte_count());
     partition.set_omitted_byte_count(last.total_omitted_byte_count());
     partition.set_has_shared_damage(last.has_shared_damage());
+    uint64_t section_record_count = 0;
+    for (const wire::PartitionSection& section : last.sections())
+      section_record_count += section.record_count();
+    if (section_record_count == last.total_record_count()) *partition.mutable_sections() = last.sections();
     return std::pair(std::move(partition), Timestamp{last.max_snapshot_version()});
   });
 }

@@ -1,5 +1,8 @@
 #include "backup/moment_source.h"
 
+#include <mutex>
+
+#include "backup/outcome_parts.h"
 #include "backup/record_history.h"
 #include "backup/restore_part.h"
 #include "client/busy_retry.h"
@@ -34,13 +37,17 @@ class MomentReader {
 
   Result<> load_history() {
     return RecordHistory::load(repository_, timeline_, is_needed_, work_directory_, select_group_)
-        .map([&](RecordHistory history) { history_ = std::make_unique<RecordHistory>(std::move(history)); });
+        .map([&](RecordHistory history) {
+          history_ = std::make_shared<RecordHistory>(std::move(history));
+          if (!first_history_) first_history_ = history_;
+        });
   }
 
-  // For this method and the next, load_history() must have succeeded.
-  [[nodiscard]] const ChangeIndex& get_changes() const { return history_->get_changes(); }
+  // For this method and the next, load_history() must have succeeded. Both are thread-safe.
+  [[nodiscard]] const ChangeIndex& get_changes() const { return first_history_->get_changes(); }
 
   Result<> read_records(KeyRange range, const RecordHistory::RecordHandler& handle_record) {
+    const std::scoped_lock lock(mutex_);
     Result<> handled;
     const auto forward_record = [&](v1::Record& record) {
       range.start.assign(record.key()).push_back('\0');
@@ -63,7 +70,34 @@ class MomentReader {
   const RecordHistory::ChangeFilter is_needed_;
   const RecordHistory::GroupSelector select_group_;
   const std::filesystem::path work_directory_;
-  std::unique_ptr<RecordHistory> history_;
+  // Guards `timeline_` and `history_`.
+  std::mutex mutex_;
+  std::shared_ptr<const RecordHistory> history_;
+  // That of the parts' base, whose cursors are in use while another thread replaces `history_`.
+  std::shared_ptr<const RecordHistory> first_history_;
+};
+
+// Of the changes since a base that a restore needs.
+struct ChangeSummary {
+  struct Size {
+    uint64_t record_count = 0;
+    uint64_t byte_count = 0;
+  };
+
+  void add_change(const v1::Record& record) {
+    if (record.key() < kFirstRecordKey) {
+      if (++outcome_count % kOutcomeSampleInterval == 0) outcome_keys.insert(record.key());
+      return;
+    }
+    Size& size = keyspace_sizes[std::string(get_keyspace_name(record.key()))];
+    ++size.record_count;
+    size.byte_count += record.ByteSizeLong();
+  }
+
+  std::map<std::string, Size> keyspace_sizes;
+  uint64_t outcome_count = 0;
+  // A sample.
+  std::set<std::string> outcome_keys;
 };
 
 void add_parts(const RepositoryBase& base, RestoreSource& source) {
@@ -110,19 +144,16 @@ Result<RestoreSource> open_moment_source(const Repository& repository, std::opti
   const KeyRange range =
       KeyRange::from_bounds(source.description).intersect({std::string(kFirstRecordKey), "\xff"});
   // The feed does not show the expiry of an outcome, and a version does not tell its age.
-  const auto is_recent = [expiry = timeline->expiry_timestamp](Timestamp outcome_version) {
-    return outcome_version >= expiry;
-  };
-  // A keyspace may have been added since the newest base.
-  const auto changed_keyspaces = std::make_shared<std::set<std::string, std::less<>>>();
+  const Timestamp min_outcome_version = timeline->expiry_timestamp;
+  const auto summary = std::make_shared<ChangeSummary>();
   const auto is_needed = [=](const v1::Change& change) {
     const std::string& key = change.record().key();
-    if (key < kFirstRecordKey) return is_recent(change.commit_version());
-    if (!range.contains(key)) return false;
-    if (!changed_keyspaces->contains(get_keyspace_name(key)))
-      changed_keyspaces->emplace(get_keyspace_name(key));
+    if (key < kFirstRecordKey ? change.commit_version() < min_outcome_version : !range.contains(key))
+      return false;
+    summary->add_change(change.record());
     return true;
   };
+  source.base = timeline->base;
   source.repository = &repository;
   add_parts(*timeline->base, source);
   const auto select_group = [parts = source.parts](const std::string& key) {
@@ -132,7 +163,18 @@ Result<RestoreSource> open_moment_source(const Repository& repository, std::opti
   const auto reader =
       std::make_shared<MomentReader>(repository, *timeline, is_needed, select_group, work_directory);
   if (Result<> loaded = reader->load_history(); !loaded) return tl::unexpected(loaded.error());
-  for (const std::string& keyspace : *changed_keyspaces) source.volume_counts.try_emplace(keyspace);
+  for (const auto& [keyspace, size] : summary->keyspace_sizes) {
+    // A keyspace may have been added since the newest base.
+    source.volume_counts.try_emplace(keyspace);
+    add_size_bound(source, keyspace, size.record_count, size.byte_count);
+  }
+  for (const RepositoryBase::Partition& partition : timeline->base->partitions()) {
+    if (partition.has_outcomes() || partition.has_origin()) continue;
+    add_size_bound(source, partition.keyspace(), partition.record_count(),
+                   partition.byte_count() + partition.omitted_byte_count());
+  }
+  source.list_outcome_tasks =
+      make_outcome_task_lister(repository, *timeline->base, summary->outcome_keys, min_outcome_version);
   source.read_range = [=](const KeyRange& keys, const RestoreSource::RecordHandler& handle_record) {
     return reader->read_records(keys.intersect(range), handle_record);
   };
@@ -142,10 +184,7 @@ Result<RestoreSource> open_moment_source(const Repository& repository, std::opti
   source.read_outcomes = [=](const std::string& keyspace,
                              const RestoreSource::RecordHandler& handle_outcome) {
     return reader->read_records(KeyRange::from_prefix(get_outcome_prefix(keyspace)),
-                                [&](v1::Record& outcome) {
-                                  outcome.set_key(unqualify_outcome_key(outcome.key()));
-                                  return is_recent(outcome.version()) ? handle_outcome(outcome) : Result<>();
-                                });
+                                make_outcome_handler(min_outcome_version, handle_outcome));
   };
   return source;
 }

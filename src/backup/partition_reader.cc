@@ -9,14 +9,24 @@ bool ends_before(const wire::BaseChunk& chunk, const std::string& key) {
 
 }  // namespace
 
-PartitionReader::PartitionReader(const Repository& repository, const RepositoryBase& base, int partition)
-    : repository_(repository), base_(base), partition_(partition), next_chunk_(start_read(0)) {
-  if (const RepositoryBase::Partition& entry = base.partitions(partition); entry.has_shared_partition())
+PartitionReader::PartitionReader(const Repository& repository, const RepositoryBase& base, int partition,
+                                 const KeyRange& range)
+    : repository_(repository),
+      base_(base),
+      partition_(partition),
+      chunk_end_(base.partitions(partition).chunk_count()) {
+  const RepositoryBase::Partition& entry = base.partitions(partition);
+  for (const wire::PartitionSection& section : entry.sections()) {
+    if (section.start_key() <= range.start) next_chunk_index_ = section.first_chunk();
+    if (section.start_key() >= range.end) chunk_end_ = std::min(chunk_end_, section.first_chunk() + 1);
+  }
+  next_chunk_ = start_read(next_chunk_index_);
+  if (entry.has_shared_partition())
     shared_values_ = std::make_unique<PartitionReader>(repository, base, entry.shared_partition());
 }
 
 std::future<Result<wire::BaseChunk>> PartitionReader::start_read(uint64_t index) const {
-  if (index >= base_.partitions(partition_).chunk_count()) return {};
+  if (index >= chunk_end_) return {};
   return std::async(std::launch::async,
                     [=, this] { return repository_.read_chunk(base_, partition_, index); });
 }
@@ -35,12 +45,11 @@ Result<bool> PartitionReader::advance_to(const std::string& key) {
     is_record_read_ = false;
     Result<uint64_t> next_index = next_chunk_index_ + 1;
     if (ends_before(chunk_, key)) {
-      next_index =
-          find_first_index(*next_index, base_.partitions(partition_).chunk_count(), [&](uint64_t index) {
-            return repository_.read_chunk(base_, partition_, index).map([&](const wire::BaseChunk& probed) {
-              return probed.is_last() || !ends_before(probed, key);
-            });
-          });
+      next_index = find_first_index(*next_index, chunk_end_, [&](uint64_t index) {
+        return repository_.read_chunk(base_, partition_, index).map([&](const wire::BaseChunk& probed) {
+          return probed.is_last() || !ends_before(probed, key);
+        });
+      });
       if (!next_index) return tl::unexpected(next_index.error());
     }
     next_chunk_index_ = *next_index;

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "backup/repository.h"
+#include "common/key_range.h"
 
 namespace twinstore {
 
@@ -10,7 +11,9 @@ namespace twinstore {
 // given must not decrease.
 class PartitionReader {
  public:
-  PartitionReader(const Repository& repository, const RepositoryBase& base, int partition);
+  // It may omit the records outside `range`.
+  PartitionReader(const Repository& repository, const RepositoryBase& base, int partition,
+                  const KeyRange& range = KeyRange::from_prefix(""));
 
   // Moves to the first record whose key is at least `key`. Returns false if there is none.
   Result<bool> advance_to(const std::string& key);
@@ -26,6 +29,8 @@ class PartitionReader {
   const Repository& repository_;
   const RepositoryBase& base_;
   const int partition_;
+  // No chunk from this index on has a key of the range.
+  uint64_t chunk_end_;
   // Null unless the partition may omit values.
   std::unique_ptr<PartitionReader> shared_values_;
   wire::BaseChunk chunk_;

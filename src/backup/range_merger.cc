@@ -1,21 +1,11 @@
 #include "backup/range_merger.h"
 
-#include <atomic>
-#include <future>
-#include <semaphore>
-
 #include "backup/cluster_configuration.h"
-#include "backup/restore_part.h"
 #include "backup/stored_record_reader.h"
-#include "backup/task_dispatcher.h"
 #include "common/keys.h"
 
 namespace twinstore {
 namespace {
-
-// Each takes about 200 MB of memory.
-constexpr size_t kMaxLocalTaskCount = 8;
-constexpr size_t kTaskCountPerNode = 2;
 
 // The owner of the part's first volume, whose site then receives the records without the link.
 const v1::GetRoutesResponse::Node& find_part_owner(const v1::GetRoutesResponse& routes,
@@ -55,23 +45,6 @@ Result<> RangeMerger::check_keyspace(std::string_view name) const {
       "the cluster has no keyspace {0}; create it with `twinstore keyspace add {0} --volumes {1}`{2}", name,
       count == source_.volume_counts.end() || count->second == 0 ? "N" : std::to_string(count->second),
       is_in_configuration ? ", or add --with-configuration" : "");
-}
-
-RestoreTaskContext RangeMerger::make_context(uint64_t& reported_count) {
-  return {.client = client_,
-          .options = options_,
-          .report_progress =
-              [this, &reported_count](uint64_t count) {
-                const std::scoped_lock lock(mutex_);
-                record_count_ += count - std::exchange(reported_count, count);
-                if (record_count_ != 0)
-                  observer_.report_progress(fmt::format("{} {} records", verb_, record_count_));
-              },
-          .report_wait =
-              [this](const std::string& message) {
-                const std::scoped_lock lock(mutex_);
-                observer_.report_progress(message);
-              }};
 }
 
 Result<RestoreCounts> RangeMerger::merge_range(const v1::Restore& restore, const RestoreCounts& comparison,
@@ -127,7 +100,7 @@ Result<RestoreCounts> RangeMerger::merge_keyspaces(wire::RestoreTask task, const
 Result<RestoreCounts> RangeMerger::merge_undivided(const wire::RestoreTask& task,
                                                    const DifferenceObserver& observe_difference) {
   uint64_t reported_count = 0;
-  RestoreTaskContext context = make_context(reported_count);
+  RestoreTaskContext context = pool_.make_context(reported_count);
   context.read_range = source_.read_range;
   context.check_keyspace = std::bind_front(&RangeMerger::check_keyspace, this);
   context.observe_difference = observe_difference;
@@ -144,7 +117,13 @@ Result<RestoreCounts> RangeMerger::merge_keyspace(wire::RestoreTask task, const 
     if (!first) return tl::unexpected(first.error());
     task.set_is_target_empty(*first == nullptr);
   }
-  Result<RestoreCounts> counts = merge_parts(task, source_.parts.at(keyspace), *routes);
+  const std::vector<wire::RestorePart>& parts = source_.parts.at(keyspace);
+  Result<RestoreCounts> counts = pool_.run_jobs(parts.size(), [&](size_t index) {
+    RestoreTaskPool::Job job{.task = task, .change_group = static_cast<uint8_t>(index)};
+    *job.task.mutable_part() = parts[index];
+    job.preferred_node = find_part_owner(*routes, job.task);
+    return job;
+  });
   if (!counts || counts->part_error().empty()) return counts;
   observer_.report_notice(fmt::format("reading keyspace {} in one pass, because a part of it failed: {}",
                                       keyspace, counts->part_error()));
@@ -152,61 +131,6 @@ Result<RestoreCounts> RangeMerger::merge_keyspace(wire::RestoreTask task, const 
   counts = merge_undivided(task, nullptr);
   if (counts) counts->add_undivided_keyspaces(keyspace);
   return counts;
-}
-
-Result<RestoreCounts> RangeMerger::merge_parts(const wire::RestoreTask& task,
-                                               const std::vector<wire::RestorePart>& parts,
-                                               const v1::GetRoutesResponse& routes) {
-  TaskDispatcher* const nodes = restore_options_.nodes;
-  const std::string end_key = KeyRange::from_bounds(task.restore()).end;
-  std::stop_source stop;
-  std::counting_semaphore<> local_slots(kMaxLocalTaskCount);
-  const auto merge_part = [&](size_t index) -> Result<RestoreCounts> {
-    const wire::RestorePart& part = parts[index];
-    wire::Task remote;
-    wire::RestoreTask& part_task = *remote.mutable_restore() = task;
-    *part_task.mutable_part() = part;
-    uint64_t reported_count = 0;
-    RestoreTaskContext context = make_context(reported_count);
-    context.stop = stop.get_token();
-    const ChangePageReader read_page = [&](const std::string& cursor) {
-      return source_.read_changes(static_cast<uint8_t>(index), cursor, end_key);
-    };
-    if (nodes != nullptr) {
-      const auto status = nodes->try_run_task(
-          remote, find_part_owner(routes, part_task),
-          {.report_progress = context.report_progress, .read_changes = read_page}, context.stop);
-      if (status) return status->counts();
-    }
-    context.read_range = std::bind_front(read_part_records, std::cref(*source_.repository), part, read_page);
-    local_slots.acquire();
-    Result<RestoreCounts> counts = run_restore_task(part_task, context);
-    local_slots.release();
-    return counts;
-  };
-
-  std::atomic<size_t> next_index = 0;
-  // The sum, or the first failure.
-  Result<RestoreCounts> total;
-  const auto run_thread = [&] {
-    for (size_t index = next_index++; index < parts.size() && !stop.stop_requested(); index = next_index++) {
-      Result<RestoreCounts> counts = merge_part(index);
-      const std::scoped_lock lock(mutex_);
-      if (stop.stop_requested()) return;
-      if (counts && counts->part_error().empty()) {
-        add_restore_counts(*total, *counts);
-      } else {
-        total = std::move(counts);
-        stop.request_stop();
-      }
-    }
-  };
-  const size_t node_count = nodes == nullptr ? 0 : nodes->get_node_count();
-  std::vector<std::future<void>> threads(
-      std::min(parts.size(), std::max(kMaxLocalTaskCount, kTaskCountPerNode * node_count)));
-  for (auto& thread : threads) thread = std::async(std::launch::async, run_thread);
-  for (auto& thread : threads) thread.get();
-  return total;
 }
 
 }  // namespace twinstore

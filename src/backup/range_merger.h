@@ -1,12 +1,8 @@
 #pragma once
 
-#include <mutex>
-
-#include "backup/restore_task.h"
+#include "backup/restore_task_pool.h"
 
 namespace twinstore {
-
-using VolumeCounts = std::map<std::string, uint32_t>;
 
 VolumeCounts get_initial_volume_counts(const v1::ListRestoresResponse& listing);
 
@@ -14,7 +10,7 @@ VolumeCounts get_initial_volume_counts(const v1::ListRestoresResponse& listing);
 uint64_t count_record_changes(const RestoreCounts& comparison, ExistingRecords existing);
 
 // One pass of a restore over the backup's records. It divides key ranges into tasks, and runs those on the
-// nodes or on threads of this process.
+// nodes or on threads of this process. Thread-safe if its observer is.
 class RangeMerger {
  public:
   using DifferenceObserver = decltype(RestoreTaskContext::observe_difference);
@@ -29,7 +25,7 @@ class RangeMerger {
         observer_(observer),
         restore_options_(restore_options),
         volume_counts_(std::move(volume_counts)),
-        verb_(std::move(verb)) {}
+        pool_(client, options, source, observer, restore_options.nodes, std::move(verb), "records") {}
 
   // Merges the range of `restore`; see run_restore_task(). `comparison` is the
   // result of an earlier pass, or empty. With `observe_difference`, one thread reads the keys in order.
@@ -37,18 +33,16 @@ class RangeMerger {
                                     const DifferenceObserver& observe_difference = nullptr);
   // Like merge_range(), for tasks with RestoreTask.frees_space.
   Result<RestoreCounts> free_space(const v1::Restore& restore, const RestoreCounts& comparison);
+  // Makes the running and all later merges fail.
+  void request_stop() { pool_.request_stop(); }
 
  private:
   Result<RestoreCounts> merge_keyspaces(wire::RestoreTask task, const RestoreCounts& comparison,
                                         const DifferenceObserver& observe_difference);
   Result<> check_keyspace(std::string_view name) const;
-  RestoreTaskContext make_context(uint64_t& reported_count);
   Result<RestoreCounts> merge_keyspace(wire::RestoreTask task, const std::string& keyspace);
   Result<RestoreCounts> merge_undivided(const wire::RestoreTask& task,
                                         const DifferenceObserver& observe_difference);
-  Result<RestoreCounts> merge_parts(const wire::RestoreTask& task,
-                                    const std::vector<wire::RestorePart>& parts,
-                                    const v1::GetRoutesResponse& routes);
 
   BlockingClient& client_;
   const CallOptions options_;
@@ -56,10 +50,7 @@ class RangeMerger {
   const BackupObserver& observer_;
   const RestoreOptions& restore_options_;
   const VolumeCounts volume_counts_;
-  const std::string verb_;
-  // Guards `record_count_` and the calls of `observer_`.
-  std::mutex mutex_;
-  uint64_t record_count_ = 0;
+  RestoreTaskPool pool_;
 };
 
 }  // namespace twinstore

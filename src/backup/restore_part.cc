@@ -56,11 +56,27 @@ std::optional<ScanPartition> find_scan_partition(const wire::RestorePart& part, 
   return ScanPartition{count, part.index() % count};
 }
 
-Result<> read_part_records(const Repository& repository, const wire::RestorePart& part,
+KeyRange qualify_outcome_range(const std::string& keyspace, const KeyRange& range) {
+  const KeyRange keys = range.intersect(KeyRange::from_prefix(std::string(kFirstOutcomeKey)));
+  if (keys.is_empty()) return {};
+  return {qualify_outcome_key(keyspace, keys.start), qualify_outcome_key(keyspace, keys.end)};
+}
+
+RecordHistory::RecordHandler make_outcome_handler(Timestamp min_version,
+                                                  const RecordHistory::RecordHandler& handle_outcome) {
+  return [min_version, &handle_outcome](v1::Record& outcome) {
+    outcome.set_key(unqualify_outcome_key(outcome.key()));
+    return outcome.version() >= min_version ? handle_outcome(outcome) : Result<>();
+  };
+}
+
+Result<> read_task_records(const Repository& repository, const wire::RestoreTask& task,
                            const ChangePageReader& read_page, const KeyRange& range,
                            const RecordHistory::RecordHandler& handle_record) {
+  const wire::OutcomeRange& outcomes = task.outcomes().range();
+  const KeyRange keys = task.has_outcomes() ? qualify_outcome_range(outcomes.keyspace(), range) : range;
   const ChangeSource read_changes = [&](const ChangeIndex::ChangeHandler& handle_change) -> Result<> {
-    auto next_page = std::async(std::launch::async, read_page, ChangeIndex::make_cursor(range.start));
+    auto next_page = std::async(std::launch::async, read_page, ChangeIndex::make_cursor(keys.start));
     while (next_page.valid()) {
       Result<wire::ChangePage> page = next_page.get();
       if (!page) return tl::unexpected(page.error());
@@ -72,8 +88,9 @@ Result<> read_part_records(const Repository& repository, const wire::RestorePart
     }
     return {};
   };
-  return read_base_records(repository, part.base(), range, part.has_changes() ? read_changes : nullptr,
-                           handle_record);
+  return read_base_records(
+      repository, task.part().base(), keys, task.part().has_changes() ? read_changes : nullptr,
+      task.has_outcomes() ? make_outcome_handler(outcomes.min_version(), handle_record) : handle_record);
 }
 
 }  // namespace twinstore

@@ -30,8 +30,14 @@ std::optional<ScanPartition> find_scan_partition(const wire::RestorePart& part, 
 // Returns the page of the part's changes at a cursor.
 using ChangePageReader = std::function<Result<wire::ChangePage>(const std::string& cursor)>;
 
-// The records of `part` in `range`, in key order. It reads one page of changes ahead.
-Result<> read_part_records(const Repository& repository, const wire::RestorePart& part,
+// The keys in a repository of `range`, whose keys are those of a scan of the outcomes of `keyspace`.
+KeyRange qualify_outcome_range(const std::string& keyspace, const KeyRange& range);
+// Passes a repository's outcomes from `min_version` on to `handle_outcome`, with the keys of such a scan.
+RecordHistory::RecordHandler make_outcome_handler(Timestamp min_version,
+                                                  const RecordHistory::RecordHandler& handle_outcome);
+
+// The records or outcomes of the task's part in `range`, in key order. It reads one page of changes ahead.
+Result<> read_task_records(const Repository& repository, const wire::RestoreTask& task,
                            const ChangePageReader& read_page, const KeyRange& range,
                            const RecordHistory::RecordHandler& handle_record);
 

@@ -6,17 +6,11 @@
 #include "backup/stored_record_reader.h"
 #include "common/key_range.h"
 #include "common/page_token.h"
-#include "import/transfer_window.h"
 #include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {
 namespace {
 
-// A batch is one commit that may touch a volume for each outcome. These limits keep its cost below admission
-// control's kLargeCost, from which slow commits run one at a time in the whole cluster.
-constexpr int kMaxBatchOutcomeCount = 200;
-constexpr size_t kMaxBatchBytes = size_t{64} << 10;
-constexpr size_t kMaxPendingBatchCount = 64;
 constexpr Duration kMapPollInterval = 50ms;
 
 // Whether a node that is up, or that owns a volume of a keyspace in `range`, may lack map `revision`.
@@ -34,60 +28,6 @@ bool has_lagging_node(const v1::GetStatusResponse& status, const KeyRange& range
            node.map_revision() < revision;
   });
 }
-
-// Returns the next cell, unless that is after `limit`. An outcome from disk format 2 may be in two volumes of
-// a keyspace, and the later one counts.
-Result<std::optional<v1::Record>> read_cell(StoredRecordReader& reader, const v1::Record* limit) {
-  for (std::optional<v1::Record> cell;; reader.skip_record()) {
-    const Result<const v1::Record*> next = reader.peek_record();
-    if (!next) return tl::unexpected(next.error());
-    const v1::Record* last = cell ? &*cell : limit;
-    if (*next == nullptr || (last != nullptr && (*next)->key() > last->key())) return cell;
-    if (!cell || (*next)->version() > cell->version()) cell = **next;
-  }
-}
-
-// Sends outcomes in batches, several at a time.
-class OutcomeSender {
- public:
-  // `empty_batch` has all fields but the outcomes.
-  OutcomeSender(BlockingClient& client, CallOptions options, const v1::PutOutcomesRequest& empty_batch)
-      : client_(client), options_(options), empty_batch_(empty_batch), batch_(empty_batch) {}
-
-  Result<> add_outcome(v1::PutOutcomesRequest::Outcome outcome) {
-    batch_bytes_ += outcome.ByteSizeLong();
-    *batch_.add_outcomes() = std::move(outcome);
-    if (batch_.outcomes_size() < kMaxBatchOutcomeCount && batch_bytes_ < kMaxBatchBytes) return {};
-    return send_batch(kMaxPendingBatchCount);
-  }
-
-  // Returns once at most `remaining_count` batches are unanswered.
-  Result<> send_batch(size_t remaining_count) {
-    if (!batch_.outcomes().empty()) {
-      batch_bytes_ = 0;
-      pending_batches_.push_back(
-          std::async(std::launch::async, [this, request = std::exchange(batch_, empty_batch_)] {
-            const auto put_outcomes = [&] { return client_.put_outcomes(request, options_); };
-            return retry_while_busy([&] { return window_.run_call(request.ByteSizeLong(), put_outcomes); },
-                                    [](const Error&) { return true; });
-          }));
-    }
-    for (; pending_batches_.size() > remaining_count; pending_batches_.pop_front()) {
-      if (Result<> sent = pending_batches_.front().get(); !sent) return sent;
-    }
-    return {};
-  }
-
- private:
-  BlockingClient& client_;
-  const CallOptions options_;
-  const v1::PutOutcomesRequest empty_batch_;
-  v1::PutOutcomesRequest batch_;
-  size_t batch_bytes_ = 0;
-  TransferWindow window_{options_.timeout};
-  // Last, because destroying them waits for the batches.
-  std::deque<std::future<Result<>>> pending_batches_;
-};
 
 }  // namespace
 
@@ -140,7 +80,12 @@ Result<std::vector<RestoreSession>> RestoreSession::begin_sessions(BlockingClien
       .and_then([&] { return whole.probe_snapshot(); })
       .and_then([&](const v1::ScanResponse&) { return fetch_restores(client, options); })
       .map([&](const v1::ListRestoresResponse& list) {
+        const auto outcome_task = std::make_shared<wire::OutcomeTask>();
+        outcome_task->set_cluster_id(cluster->id);
+        *outcome_task->mutable_listing() = list;
+        outcome_task->mutable_listing()->clear_keyspaces();
         for (RestoreSession& session : sessions) {
+          session.outcome_task_ = outcome_task;
           session.restorer_ =
               std::make_unique<OutcomeRestorer>(session.restore_, *cluster, list.restores(), has_outcomes);
         }
@@ -162,35 +107,12 @@ Result<v1::ScanResponse> RestoreSession::probe_snapshot() {
   return snapshot;
 }
 
-Result<> RestoreSession::restore_outcomes(RestorePhase phase, const std::string& keyspace,
-                                          const OutcomeSource& read_outcomes) {
-  v1::PutOutcomesRequest empty_batch;
-  empty_batch.set_keyspace(keyspace);
-  empty_batch.set_restore_id(restore_.id());
-  OutcomeSender sender(client_, options_, empty_batch);
-  StoredRecordReader reader(client_, options_, make_outcome_scan(keyspace));
-  std::string last_restored_key;
-  const auto add_cell = [&](const v1::Record* stored, const v1::Record* restored) {
-    return restorer_->plan_cell(phase, stored, restored).and_then([&](auto outcome) {
-      return outcome ? sender.add_outcome(std::move(*outcome)) : Result<>();
-    });
-  };
-  // Adds the cluster's cells before `restored`, and then that one. Null stands for the end.
-  const auto add_cells_through = [&](const v1::Record* restored) -> Result<> {
-    // See read_cell().
-    if (restored != nullptr && std::exchange(last_restored_key, restored->key()) == restored->key())
-      return {};
-    while (true) {
-      const Result<std::optional<v1::Record>> stored = read_cell(reader, restored);
-      if (!stored) return tl::unexpected(stored.error());
-      if (!*stored) return restored == nullptr ? Result<>() : add_cell(nullptr, restored);
-      if (restored != nullptr && (*stored)->key() == restored->key()) return add_cell(&**stored, restored);
-      if (Result<> added = add_cell(&**stored, nullptr); !added) return added;
-    }
-  };
-  return read_outcomes([&](const v1::Record& restored) { return add_cells_through(&restored); })
-      .and_then([&] { return add_cells_through(nullptr); })
-      .and_then([&] { return sender.send_batch(0); });
+wire::RestoreTask RestoreSession::make_outcome_task(RestorePhase phase) const {
+  wire::RestoreTask task;
+  *task.mutable_restore() = restore_;
+  *task.mutable_outcomes() = *outcome_task_;
+  task.mutable_outcomes()->set_precedes_records(phase == RestorePhase::kMark);
+  return task;
 }
 
 Result<> RestoreSession::finish_records(const ImportCounts& counts) {

@@ -2,6 +2,7 @@
 
 #include "cluster/outcome_restorer.h"
 #include "import/importer.h"
+#include "twinstore/wire/backup_task.pb.h"
 
 namespace twinstore {
 
@@ -14,9 +15,6 @@ Result<ClusterIdentity> identify_clusters(BlockingClient& client, CallOptions op
 // event.
 class RestoreSession {
  public:
-  // Passes outcomes to its argument in key order.
-  using OutcomeSource = std::function<Result<>(const std::function<Result<>(v1::Record&)>&)>;
-
   // Begins one session for the prefix, start_key and end_key of each of `ranges`, in one map revision. They
   // lie within `restore`, which needs no id, begin_version and end_version. From then until its
   // finish_restore(), only a session writes its range. `has_outcomes` is false for a backup format without
@@ -27,14 +25,14 @@ class RestoreSession {
 
   // See OutcomeRestorer.
   void record_difference(std::string_view key, bool is_kept) { restorer_->record_difference(key, is_kept); }
-  // Call it in each phase for each keyspace in the range.
-  Result<> restore_outcomes(RestorePhase phase, const std::string& keyspace,
-                            const OutcomeSource& read_outcomes);
+  // A task of `phase`, without a part and a range.
+  [[nodiscard]] wire::RestoreTask make_outcome_task(RestorePhase phase) const;
   // Between the last record and RestorePhase::kCopy.
   Result<> finish_records(const ImportCounts& counts);
   Result<> finish_restore(const ImportCounts& counts);
 
   [[nodiscard]] const v1::Restore& get_restore() const { return restore_; }
+  [[nodiscard]] const OutcomeRestorer& get_restorer() const { return *restorer_; }
 
  private:
   RestoreSession(BlockingClient& client, CallOptions options, v1::Restore restore)
@@ -51,6 +49,7 @@ class RestoreSession {
   CallOptions options_;
   v1::Restore restore_;
   std::unique_ptr<OutcomeRestorer> restorer_;
+  std::shared_ptr<const wire::OutcomeTask> outcome_task_;
 };
 
 }  // namespace twinstore

@@ -36,6 +36,14 @@ v1::Restore narrow_to_keyspace(v1::Restore restore, const std::string& keyspace)
   return restore;
 }
 
+void add_size_bound(RestoreSource& source, const std::string& keyspace, uint64_t record_count,
+                    uint64_t byte_count) {
+  wire::RestoreCounts& bounds = source.size_bounds ? *source.size_bounds : source.size_bounds.emplace();
+  if (record_count == 0 || !KeyRange::from_bounds(source.description).overlaps_keyspace(keyspace)) return;
+  bounds.set_missing_count(bounds.missing_count() + record_count);
+  (*bounds.mutable_keyspace_bytes())[keyspace] += byte_count;
+}
+
 Result<RestoreSource> describe_backup(const wire::BackupManifest& manifest,
                                       const v1::ScanRequest& selection) {
   if (!manifest.is_complete())
@@ -93,6 +101,8 @@ Result<RestoreSource> rename_keyspace(RestoreSource source, const std::string& k
     source.volume_counts[keyspace] = count->second;
   // A key without a tag changes its volume with its keyspace.
   source.parts.clear();
+  source.list_outcome_tasks = nullptr;
+  source.size_bounds.reset();
   source.read_range = [=, read_range = source.read_range](KeyRange range,
                                                           const RestoreSource::RecordHandler& handle_record) {
     for (std::string* bound : {&range.start, &range.end}) bound->replace(0, keyspace.size(), old_keyspace);

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <span>
 
 #include "common/ids.h"
 #include "common/key_range.h"
@@ -11,10 +13,13 @@ namespace twinstore {
 
 class Repository;
 
+using VolumeCounts = std::map<std::string, uint32_t>;
+
 // The state that a restore brings a key range to. Each read passes on its records in key order, and may be
 // repeated.
 struct RestoreSource {
   using RecordHandler = std::function<Result<>(v1::Record&)>;
+  using OutcomeTaskLister = std::function<std::span<const wire::RestoreTask>(const std::string& keyspace)>;
 
   [[nodiscard]] Result<> read_records(const RecordHandler& handle_record) const {
     return read_range(KeyRange::from_bounds(description), handle_record);
@@ -36,6 +41,13 @@ struct RestoreSource {
   const Repository* repository = nullptr;
   // By keyspace: the parts that together have its records, and can be read in parallel.
   std::map<std::string, std::vector<wire::RestorePart>, std::less<>> parts;
+  // The tasks that together have a keyspace's outcomes, each with only its part and its range. May be null.
+  OutcomeTaskLister list_outcome_tasks;
+  // Upper bounds on `missing_count` and `keyspace_bytes` of an empty cluster, if known without reading a
+  // chunk.
+  std::optional<wire::RestoreCounts> size_bounds;
+  // The base of the parts.
+  const wire::RepositoryCatalog::Base* base = nullptr;
   // For parts with `has_changes`. See ChangeIndex::read_page().
   std::function<Result<wire::ChangePage>(uint8_t group, const std::string& cursor,
                                          const std::string& end_key)>
@@ -50,6 +62,10 @@ v1::Restore replace_range(v1::Restore restore, const v1::Restore& range);
 
 // `keyspace` overlaps the range of `restore`.
 v1::Restore narrow_to_keyspace(v1::Restore restore, const std::string& keyspace);
+
+// Adds some of the backup's records to `source.size_bounds`.
+void add_size_bound(RestoreSource& source, const std::string& keyspace, uint64_t record_count,
+                    uint64_t byte_count);
 
 // The part of a snapshot backup that is in `selection`, without its read functions. Fails unless it is
 // complete.

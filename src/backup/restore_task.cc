@@ -1,5 +1,6 @@
 #include "backup/restore_task.h"
 
+#include "backup/outcome_task.h"
 #include "backup/restore_part.h"
 #include "backup/stored_record_reader.h"
 #include "cluster/restore_identity.h"
@@ -23,7 +24,7 @@ class RestoreTaskRun {
     counts_.clear_next_key();
     const std::optional<ScanPartition> partition =
         task.has_part() ? find_scan_partition(task.part(), task.target_volume_count()) : ScanPartition();
-    const CallGuard guard = [this] { return check_stop().map(context_.report_call); };
+    const CallGuard guard = context.make_call_guard();
     if (partition && !task.is_target_empty()) {
       partition_ = *partition;
       CallOptions options = context.options;
@@ -54,11 +55,6 @@ class RestoreTaskRun {
   }
 
  private:
-  [[nodiscard]] Result<> check_stop() const {
-    if (context_.stop.stop_requested()) return make_error(ErrorCode::kAborted, "the task was stopped");
-    return {};
-  }
-
   [[nodiscard]] uint64_t count_records() const {
     return counts_.missing_count() + counts_.equal_count() + counts_.different_count();
   }
@@ -133,7 +129,7 @@ class RestoreTaskRun {
   // Handles the stored records before `end_key`, or all if it is null, and returns the next one.
   Result<const v1::Record*> skip_extra_records(const std::string* end_key) {
     for (;; reader_->skip_record()) {
-      if (Result<> running = check_stop(); !running) return tl::unexpected(running.error());
+      if (Result<> running = context_.check_stop(); !running) return tl::unexpected(running.error());
       Result<const v1::Record*> stored = reader_ ? reader_->peek_record() : nullptr;
       if (!stored && partition_.count > 1 && stored.error().code == ErrorCode::kUnimplemented)
         return reject_part(stored.error().message);
@@ -182,8 +178,18 @@ class RestoreTaskRun {
 
 }  // namespace
 
+Result<> RestoreTaskContext::check_stop() const {
+  if (stop.stop_requested()) return make_error(ErrorCode::kAborted, "the task was stopped");
+  return {};
+}
+
+CallGuard RestoreTaskContext::make_call_guard() const {
+  return [this] { return check_stop().map(report_call); };
+}
+
 Result<RestoreCounts> run_restore_task(const wire::RestoreTask& task, const RestoreTaskContext& context) {
-  return RestoreTaskRun(task, context).merge_records();
+  return task.has_outcomes() ? run_outcome_task(task, context)
+                             : RestoreTaskRun(task, context).merge_records();
 }
 
 void add_restore_counts(RestoreCounts& counts, const RestoreCounts& other) {
@@ -200,6 +206,8 @@ void add_restore_counts(RestoreCounts& counts, const RestoreCounts& other) {
   for (const auto& [keyspace, bytes] : other.keyspace_bytes())
     (*counts.mutable_keyspace_bytes())[keyspace] += bytes;
   counts.mutable_undivided_keyspaces()->MergeFrom(other.undivided_keyspaces());
+  counts.set_has_old_outcomes(counts.has_old_outcomes() || other.has_old_outcomes());
+  counts.mutable_outcome_keyspaces()->MergeFrom(other.outcome_keyspaces());
 }
 
 }  // namespace twinstore

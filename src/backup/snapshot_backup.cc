@@ -5,6 +5,7 @@
 
 #include "backup/base_writer.h"
 #include "backup/cluster_configuration.h"
+#include "backup/outcome_parts.h"
 #include "backup/record_history.h"
 #include "backup/restore_part.h"
 #include "backup/retention.h"
@@ -231,6 +232,17 @@ void add_parts(const wire::BackupManifest& manifest, const RepositoryBase& base,
   }
 }
 
+void add_size_bounds(const RepositoryBase& base, RestoreSource& source) {
+  for (const RepositoryBase::Partition& partition : base.partitions()) {
+    if (partition.has_outcomes()) continue;
+    if (partition.sections().empty() && partition.record_count() != 0) return source.size_bounds.reset();
+    for (const wire::PartitionSection& section : partition.sections()) {
+      add_size_bound(source, std::string(get_keyspace_name(section.start_key())), section.record_count(),
+                     section.byte_count());
+    }
+  }
+}
+
 }  // namespace
 
 Result<wire::BackupManifest> create_backup(const ClientFactory& create_client, CallOptions options,
@@ -273,6 +285,8 @@ Result<RestoreSource> open_snapshot_source(const Repository& repository, const v
   if (!source) return source;
   const RepositoryBase& base = repository.get_catalog().bases(0);
   source->repository = &repository;
+  source->base = &base;
+  add_size_bounds(base, *source);
   add_parts(repository.get_catalog().snapshot(), base, *source);
   source->read_range = [&](const KeyRange& range, const RestoreSource::RecordHandler& handle_record) {
     return read_base_records(repository, base,
@@ -282,11 +296,9 @@ Result<RestoreSource> open_snapshot_source(const Repository& repository, const v
   source->read_outcomes = [&](const std::string& keyspace,
                               const RestoreSource::RecordHandler& handle_outcome) {
     return read_base_records(repository, base, KeyRange::from_prefix(get_outcome_prefix(keyspace)), nullptr,
-                             [&](v1::Record& outcome) {
-                               outcome.set_key(unqualify_outcome_key(outcome.key()));
-                               return handle_outcome(outcome);
-                             });
+                             make_outcome_handler(0, handle_outcome));
   };
+  source->list_outcome_tasks = make_outcome_task_lister(repository, base);
   return source;
 }
 

@@ -172,9 +172,11 @@ std::unique_ptr<TaskDispatcher> TaskDispatcher::create(const ClientConfig& confi
     node_config.sites = {{route.site(), {route.url()}}};
     node_config.home_site.clear();
     auto node = BlockingClient::create(std::move(node_config), {.route_to_owners = false});
-    const bool accepts_location = node && (*node)->call_backup_service<wire::TaskStatus>(
-                                              "PollBaseTask", probe, {options.priority, kProbeTimeout});
-    return {route, accepts_location ? std::move(*node) : nullptr};
+    const Result<wire::TaskStatus> status = node.and_then([&](const auto& node_client) {
+      return node_client->template call_backup_service<wire::TaskStatus>("PollBaseTask", probe,
+                                                                         {options.priority, kProbeTimeout});
+    });
+    return status ? Node{route, std::move(*node), status->accepts_outcome_tasks()} : Node();
   };
   std::vector<std::future<Node>> probes;
   for (const v1::GetRoutesResponse::Node& route : routes->nodes()) {
@@ -190,11 +192,13 @@ std::unique_ptr<TaskDispatcher> TaskDispatcher::create(const ClientConfig& confi
   return dispatcher;
 }
 
-TaskDispatcher::Node* TaskDispatcher::acquire_node(const v1::GetRoutesResponse::Node& preferred_node) {
+TaskDispatcher::Node* TaskDispatcher::acquire_node(const wire::Task& task,
+                                                   const v1::GetRoutesResponse::Node& preferred_node) {
   const std::scoped_lock lock(mutex_);
   const Clock::time_point now = Clock::now();
-  const auto is_full = [now](const Node& node) {
-    return !node.has_access || now < node.exclusion_end_time || node.task_count >= kMaxCommandTaskCount;
+  const auto is_full = [&](const Node& node) {
+    return !node.has_access || (task.restore().has_outcomes() && !node.accepts_outcome_tasks) ||
+           now < node.exclusion_end_time || node.task_count >= kMaxCommandTaskCount;
   };
   Node& best = *std::ranges::min_element(nodes_, {}, [&](const Node& node) {
     return std::tuple(is_full(node), std::max(node.recovery_time, now),
@@ -231,7 +235,7 @@ std::optional<wire::TaskStatus> TaskDispatcher::try_run_task(
   if (options_.priority) task.set_priority(static_cast<uint32_t>(*options_.priority));
   task.set_timeout_ms(options_.timeout / 1ms);
   for (TaskRun run(*this, task, callbacks, stop); run.should_continue();) {
-    Node* node = acquire_node(preferred_node);
+    Node* node = acquire_node(task, preferred_node);
     if (node == nullptr) break;
     wire::TaskStatus status = run.run_on_node(*node->client);
     release_node(*node, status, stop.stop_requested(), run.has_only_stalled());

@@ -46,6 +46,7 @@ class TaskDispatcher {
   struct Node {
     v1::GetRoutesResponse::Node route;
     std::unique_ptr<BlockingClient> client;
+    bool accepts_outcome_tasks = false;
     int task_count = 0;
     bool has_access = true;
     // After a failure, the others are preferred until then.
@@ -59,7 +60,7 @@ class TaskDispatcher {
                  NoticeHandler report_notice);
 
   // Null if each is full or excluded.
-  Node* acquire_node(const v1::GetRoutesResponse::Node& preferred_node);
+  Node* acquire_node(const wire::Task& task, const v1::GetRoutesResponse::Node& preferred_node);
   // `has_only_stalled`: the run has waited for long, and handled no record.
   void release_node(Node& node, const wire::TaskStatus& status, bool is_stopped, bool has_only_stalled);
 

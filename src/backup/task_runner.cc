@@ -41,10 +41,12 @@ Result<> validate_task(const wire::Task& task) {
            (is_in_base(partition.shared_partition()) &&
             !partitions[partition.shared_partition()].has_shared_partition());
   };
+  const bool has_volume_counts =
+      part.volume_count() != 0 && part.count() != 0 &&
+      (task.restore().is_target_empty() || task.restore().target_volume_count() != 0);
   // A reader has chunks of each partition in memory.
   const bool is_valid_restore =
-      part.volume_count() != 0 && part.count() != 0 &&
-      (task.restore().is_target_empty() || task.restore().target_volume_count() != 0) &&
+      (has_volume_counts || task.restore().has_outcomes()) &&
       std::ranges::count(partitions, 0, &RepositoryBase::Partition::chunk_count) + 2 >= partitions.size();
   if ((task.has_base() ? is_in_base(task.base().partition()) : is_valid_restore) &&
       std::ranges::all_of(partitions, has_valid_link) && task.priority() < kWorkClassCount &&
@@ -126,8 +128,9 @@ class TaskRunner::RunningTask {
     // The threads that this one starts inherit both.
     std::ignore = set_cpu_affinity(runner_.cpus_);
     setpriority(PRIO_PROCESS, gettid(), std::max(kNiceValue, getpriority(PRIO_PROCESS, gettid())));
-    const std::string description =
-        fmt::format("a task of a {} in {}", task_.has_base() ? "backup" : "restore", quote_text(location_));
+    const char* restore_kind = task_.restore().has_outcomes() ? "restore's outcomes" : "restore";
+    const std::string description = fmt::format(
+        "a task of a {} in {}", task_.has_base() ? "backup" : restore_kind, quote_text(location_));
     spdlog::info("starting {}", description);
     Result<Repository> repository = open_repository(location_, root_, task_);
     if (repository) repository->set_read_observer(count_call_);
@@ -210,8 +213,8 @@ class TaskRunner::RunningTask {
     const RestoreTaskContext context{.client = **client,
                                      .options = make_call_options(),
                                      .stop = stop_.get_token(),
-                                     .read_range = std::bind_front(read_part_records, std::cref(repository),
-                                                                   task_.restore().part(), read_page),
+                                     .read_range = std::bind_front(read_task_records, std::cref(repository),
+                                                                   std::cref(task_.restore()), read_page),
                                      .report_progress = std::bind_front(&RunningTask::set_record_count, this),
                                      .report_call = count_call_,
                                      .save_progress = std::bind_front(&RunningTask::set_counts, this)};
@@ -295,8 +298,10 @@ Result<std::shared_ptr<wire::TaskStatus>> TaskRunner::handle_poll(wire::TaskPoll
     if (Result<> started = start_task(poll, *root); !started) return tl::unexpected(started.error());
   }
   const auto task = tasks_.find(poll.task_id());
-  return std::make_shared<wire::TaskStatus>(
+  auto status = std::make_shared<wire::TaskStatus>(
       task == tasks_.end() ? wire::TaskStatus() : task->second->handle_poll(poll, runtime_.now()));
+  status->set_accepts_outcome_tasks(true);
+  return status;
 }
 
 Result<> TaskRunner::start_task(wire::TaskPoll& poll, const std::string& root) {

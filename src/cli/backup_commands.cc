@@ -230,7 +230,8 @@ Result<int> restore_source(BlockingClient& client, const RestoreSource& source,
                            const BackupArguments& arguments, const ClientArguments& client_arguments) {
   const CallOptions options = client_arguments.get_call_options();
   const BackupObserver observer = make_backup_observer();
-  RestoreOptions restore_options{.has_no_pending_resends = arguments.has_no_pending_resends};
+  RestoreOptions restore_options{.has_no_pending_resends = arguments.has_no_pending_resends,
+                                 .is_dry_run = arguments.is_dry_run};
   std::optional<ConfigurationRestorer> configuration;
   if (arguments.restores_configuration) {
     if (source.repository == nullptr || !source.repository->get_catalog().has_configuration()) {

@@ -63,7 +63,7 @@ void CallDispatcher::start_call(CallRequest request, CallOptions options, Comple
   }
   ++statistics_.call_count;
   retry_tokens_ = std::min(retry_tokens_ + options_.retry_ratio, options_.max_retry_tokens);
-  Endpoint* owner = endpoints_.find_owner(std::exchange(request.routing_key, {}));
+  Endpoint* owner = endpoints_.find_owner(std::exchange(request.routing_key, {}), request.routing_hash);
   if (request.prefers_confirmed_node) owner = confirmed_endpoint_;
   if (options.node_affinity) owner = endpoints_.find_affine_endpoint(*options.node_affinity);
   const CallPointer call = create_call(std::move(request), options, std::move(done));

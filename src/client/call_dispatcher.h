@@ -21,6 +21,8 @@ struct CallRequest {
   std::string body;
   // The call goes to this key's owner first. Read only during start_call().
   std::string_view routing_key;
+  // If set, it replaces the placement hash of `routing_key`.
+  std::optional<uint64_t> routing_hash = std::nullopt;
   bool is_read_only = true;
   // Two attempts have the effect of one.
   bool is_idempotent = true;

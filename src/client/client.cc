@@ -106,8 +106,11 @@ void Client::search_read_log(const v1::SearchReadLogRequest& request, CallOption
 
 void Client::put_outcomes(const v1::PutOutcomesRequest& request, CallOptions options,
                           Completion<v1::PutOutcomesResponse> done) {
+  const std::string keyspace_prefix = request.filter().keyspace() + '/';
   dispatcher_->start_call({.target = fmt::format("{}PutOutcomes", kRestoreServicePath),
                            .body = request.SerializeAsString(),
+                           .routing_key = keyspace_prefix,
+                           .routing_hash = request.filter().volume_index(),
                            .is_read_only = false},
                           options, decode_response(std::move(done)));
 }

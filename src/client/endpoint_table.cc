@@ -53,10 +53,10 @@ void EndpointTable::update_routes(const v1::GetRoutesResponse& routes) {
   affinity_site_ = owning_site.empty() ? config_.home_site : owning_site;
 }
 
-Endpoint* EndpointTable::find_owner(std::string_view key) const {
+Endpoint* EndpointTable::find_owner(std::string_view key, std::optional<uint64_t> hash) const {
   const auto keyspace = owners_.find(get_keyspace_name(key));
   if (keyspace == owners_.end()) return nullptr;
-  return keyspace->second[get_volume_index(key, keyspace->second.size())];
+  return keyspace->second[(hash ? *hash : compute_placement_hash(key)) % keyspace->second.size()];
 }
 
 Endpoint* EndpointTable::find_affine_endpoint(uint32_t affinity) {

@@ -34,8 +34,8 @@ class EndpointTable {
 
   // Ignores routes older than the current ones, and nodes of sites that are not configured.
   void update_routes(const v1::GetRoutesResponse& routes);
-  // Returns null if the owner is not known.
-  [[nodiscard]] Endpoint* find_owner(std::string_view key) const;
+  // Returns null if the owner is not known. `hash` replaces the placement hash of `key`.
+  [[nodiscard]] Endpoint* find_owner(std::string_view key, std::optional<uint64_t> hash = std::nullopt) const;
   // Maps `affinity` to an endpoint of the home site, or of any site if there is none. A home site that owns
   // no volume has failed or is cut off, so the other site replaces it. Returns null if all of those are
   // suspect or slow.

@@ -196,7 +196,8 @@ bool OutcomeRestorer::plan_commit(RestorePhase phase, wire::StoredOutcome& commi
   const auto choose_state = [&](const KeyRange& keys, WriteState before, WriteState in_backup) {
     const WriteState state =
         choose_final_state(keys, before, is_presumed ? std::min(before, kUncertain) : in_backup);
-    is_needed = is_needed || state != before;
+    // After an interrupted mark, the commit's other cells may still be certain.
+    is_needed = is_needed || state != before || (phase == RestorePhase::kMark && before == kUncertain);
     return phase == RestorePhase::kMark && state != before ? kUncertain : state;
   };
   commit.set_key_spans(encode_spans(update_spans(decode_spans(commit), restored, range_, choose_state)));

@@ -15,10 +15,21 @@ namespace {
 constexpr size_t kCommitBytes = size_t{1} << 20;
 constexpr size_t kCommitCellCount = kMaxOperationCount / 2;
 
-std::set<std::string> list_keyspaces(const ClusterMap& map) {
-  std::set<std::string> names;
-  for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces()) names.insert(keyspace.name());
-  return names;
+// `own_cell`, and the other cells of the commit of `outcome`, as far as `request` selects them.
+std::vector<OutcomeCellId> select_cells(const ClusterMap& map, const v1::PutOutcomesRequest& request,
+                                        const OutcomeCellId& own_cell, const wire::StoredOutcome& outcome) {
+  std::vector<OutcomeCellId> ids;
+  if (is_committed(outcome)) ids = list_outcome_cells(get_transaction_id(own_cell.id), outcome);
+  if (std::ranges::count(ids, own_cell) == 0) ids.push_back(own_cell);
+  const v1::PutOutcomesRequest::CellFilter& filter = request.filter();
+  std::erase_if(ids, [&](const OutcomeCellId& id) {
+    // A restore into another cluster may lack a keyspace of a commit.
+    return (request.has_filter() &&
+            (id.keyspace != filter.keyspace() ||
+             compute_cell_placement_hash(id.id) % filter.volume_count() != filter.volume_index())) ||
+           map.find_keyspace(id.keyspace) == nullptr;
+  });
+  return ids;
 }
 
 class OutcomeWriter : public std::enable_shared_from_this<OutcomeWriter> {
@@ -27,51 +38,58 @@ class OutcomeWriter : public std::enable_shared_from_this<OutcomeWriter> {
   struct Entry {
     OutcomeCellId cell;
     wire::StoredOutcome outcome;
+    // From select_cells().
+    std::vector<OutcomeCellId> selected_cells;
   };
 
-  OutcomeWriter(const OutcomeBackend& backend, RequestContext context, const RestoreEntry& restore,
-                std::deque<Entry> entries, Completion<v1::PutOutcomesResponse> done)
+  OutcomeWriter(const OutcomeBackend& backend, RequestContext context, const v1::Restore& restore,
+                bool precedes_records, std::deque<Entry> entries, Completion<v1::PutOutcomesResponse> done)
       : backend_(backend),
         context_(context),
-        transaction_id_(make_restore_id_prefix(restore.restore.id())),
-        range_(restore.range),
+        restore_id_(restore.id()),
+        range_(KeyRange::from_bounds(restore)),
+        precedes_records_(precedes_records),
         entries_(std::move(entries)),
         done_(std::move(done)) {}
 
   void read_cells() {
     std::vector<OutcomeCellId> ids;
-    for (const Entry& entry : entries_) std::ranges::move(list_cells(entry), std::back_inserter(ids));
-    backend_.read_cells(context_, ids,
-                        [self = shared_from_this(), ids](Result<std::vector<OutcomeCell>> cells) {
-                          if (!cells) return self->done_(tl::unexpected(cells.error()));
-                          const wire::ClusterSettings& settings = self->backend_.map.get_settings();
-                          const std::vector<RestoreEntry> restores =
-                              decode_restores(settings.restores(), get_cluster_identity(settings));
-                          for (size_t index = 0; index < ids.size(); ++index) {
-                            OutcomeCell& cell = self->cells_[ids[index]] = std::move((*cells)[index]);
-                            if (cell.outcome) add_old_commit_spans(*cell.outcome, restores);
-                          }
-                          self->write_next_cells();
-                        });
+    for (const Entry& entry : entries_) std::ranges::copy(entry.selected_cells, std::back_inserter(ids));
+    backend_.read_cells(
+        context_, ids, [self = shared_from_this(), ids](Result<std::vector<OutcomeCell>> cells) {
+          cells ? self->handle_cells(ids, *cells) : self->done_(tl::unexpected(cells.error()));
+        });
   }
 
  private:
-  // The cell of `entry`, and the others of its commit.
-  [[nodiscard]] std::vector<OutcomeCellId> list_cells(const Entry& entry) const {
-    std::vector<OutcomeCellId> ids{entry.cell};
-    if (!is_committed(entry.outcome)) return ids;
-    for (OutcomeCellId& id : list_outcome_cells(get_transaction_id(entry.cell.id), entry.outcome)) {
-      if (id != entry.cell && keyspaces_.contains(id.keyspace)) ids.push_back(std::move(id));
+  void handle_cells(const std::vector<OutcomeCellId>& ids, std::vector<OutcomeCell>& cells) {
+    const wire::ClusterSettings& settings = backend_.map.get_settings();
+    // A stalled task may mark a cell after the restore has made it certain. The replies have brought this
+    // node the owners' maps, and the conditions exclude a later write.
+    const auto restore = std::ranges::find(settings.restores(), restore_id_, &v1::Restore::id);
+    if (precedes_records_ && restore != settings.restores().end() && restore->records_version() != 0) {
+      return done_(make_error(ErrorCode::kFailedPrecondition,
+                              "precedesRecords is set, but restore {} has written its records", restore_id_));
     }
-    return ids;
+    std::optional<std::vector<RestoreEntry>> restores;
+    for (size_t index = 0; index < ids.size(); ++index) {
+      OutcomeCell& cell = cells_[ids[index]] = std::move(cells[index]);
+      if (!cell.outcome || !cell.outcome->key_spans().empty()) continue;
+      if (!restores) restores = decode_restores(settings.restores(), get_cluster_identity(settings));
+      add_old_commit_spans(*cell.outcome, *restores);
+    }
+    write_next_cells();
   }
 
-  // Returns whether the cell `id` changed.
+  // Returns whether the cell `id` must be written.
   bool update_cell(const OutcomeCellId& id, const Entry& entry) {
     std::optional<wire::StoredOutcome>& stored = cells_.at(id).outcome;
     wire::StoredOutcome outcome = entry.outcome;
     if (id != entry.cell && !outcome.result_keyspaces().empty()) outcome.mutable_response()->clear_results();
-    if (is_committed(outcome)) return restore_commit(stored, std::move(outcome), range_);
+    // The start of a restore has reached only the owners in its keyspaces. Any other owner may still admit
+    // the writes of a replaced restore, until it has admitted one of this.
+    const bool needs_fence = precedes_records_ && stored && id.keyspace != entry.cell.keyspace;
+    if (is_committed(outcome)) return restore_commit(stored, std::move(outcome), range_) || needs_fence;
     if (stored && !is_replaced_by(*stored, outcome)) return false;
     stored = std::move(outcome);
     return true;
@@ -81,7 +99,7 @@ class OutcomeWriter : public std::enable_shared_from_this<OutcomeWriter> {
     std::set<OutcomeCellId> changed_ids;
     for (size_t bytes = 0; !entries_.empty() && bytes < kCommitBytes && changed_ids.size() < kCommitCellCount;
          entries_.pop_front()) {
-      for (const OutcomeCellId& id : list_cells(entries_.front())) {
+      for (const OutcomeCellId& id : entries_.front().selected_cells) {
         if (update_cell(id, entries_.front()) && changed_ids.insert(id).second)
           bytes += cells_.at(id).outcome->ByteSizeLong();
       }
@@ -89,7 +107,7 @@ class OutcomeWriter : public std::enable_shared_from_this<OutcomeWriter> {
     if (changed_ids.empty()) return done_(v1::PutOutcomesResponse());
     v1::CommitRequest request;
     // The owners check that the restore is still the latest. The conditions make a repetition harmless.
-    request.set_transaction_id(transaction_id_);
+    request.set_transaction_id(make_restore_id_prefix(restore_id_));
     for (const OutcomeCellId& id : changed_ids)
       add_cell_write(id, cells_.at(id).version, *cells_.at(id).outcome, request);
     backend_.commit(context_, request, {},
@@ -105,10 +123,9 @@ class OutcomeWriter : public std::enable_shared_from_this<OutcomeWriter> {
 
   const OutcomeBackend& backend_;
   const RequestContext context_;
-  const std::string transaction_id_;
+  const std::string restore_id_;
   const KeyRange range_;
-  // Those of the map when the call began. A restore into another cluster may lack a keyspace of a commit.
-  const std::set<std::string> keyspaces_ = list_keyspaces(backend_.map);
+  const bool precedes_records_;
   std::deque<Entry> entries_;
   const Completion<v1::PutOutcomesResponse> done_;
   // With the changes so far, since several entries may share a cell.
@@ -120,13 +137,11 @@ class OutcomeWriter : public std::enable_shared_from_this<OutcomeWriter> {
 void write_restored_outcomes(const OutcomeBackend& backend, RequestContext context,
                              const v1::PutOutcomesRequest& request,
                              Completion<v1::PutOutcomesResponse> done) {
-  const wire::ClusterSettings& settings = backend.map.get_settings();
-  const std::vector<RestoreEntry> restores =
-      decode_restores(settings.restores(), get_cluster_identity(settings));
-  const auto restore = std::ranges::find_if(restores, [&](const RestoreEntry& entry) {
-    return entry.restore.updates_outcomes() && entry.restore.id() == request.restore_id();
+  const RestoreList& restores = backend.map.get_settings().restores();
+  const auto restore = std::ranges::find_if(restores, [&](const v1::Restore& other) {
+    return other.updates_outcomes() && other.id() == request.restore_id() && other.cluster_id().empty();
   });
-  if (restore == restores.end() || !restore->range.overlaps_keyspace(request.keyspace())) {
+  if (restore == restores.end() || !KeyRange::from_bounds(*restore).overlaps_keyspace(request.keyspace())) {
     return done(make_error(ErrorCode::kFailedPrecondition,
                            "restoreId is {}, which is not a restore of keyspace {}; a later restore may have "
                            "replaced it, or a rollback discarded it",
@@ -138,10 +153,15 @@ void write_restored_outcomes(const OutcomeBackend& backend, RequestContext conte
     if (!outcome)
       return done(make_error(ErrorCode::kInvalidArgument, "the value of cellId {} is not a stored outcome",
                              quote_text(entry.cell_id())));
-    for (wire::StoredOutcome& part : is_committed(*outcome) ? list_commits(*outcome) : std::vector{*outcome})
-      entries.push_back({{request.keyspace(), entry.cell_id()}, std::move(part)});
+    const OutcomeCellId cell{request.keyspace(), entry.cell_id()};
+    for (wire::StoredOutcome& part :
+         is_committed(*outcome) ? list_commits(std::move(*outcome)) : std::vector{*outcome}) {
+      std::vector<OutcomeCellId> selected_cells = select_cells(backend.map, request, cell, part);
+      entries.push_back({cell, std::move(part), std::move(selected_cells)});
+    }
   }
-  std::make_shared<OutcomeWriter>(backend, context, *restore, std::move(entries), std::move(done))
+  std::make_shared<OutcomeWriter>(backend, context, *restore, request.precedes_records(), std::move(entries),
+                                  std::move(done))
       ->read_cells();
 }
 

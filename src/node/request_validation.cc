@@ -228,6 +228,12 @@ Result<> validate_request(const v1::PutOutcomesRequest& request, const ClusterMa
     return make_map_error(ErrorCode::kInvalidArgument, "keyspace is {}, which does not exist",
                           quote_text(request.keyspace()));
   }
+  if (const auto& filter = request.filter();
+      request.has_filter() && filter.volume_index() >= filter.volume_count()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "filter.volumeIndex is {}; it must be below volumeCount, {}", filter.volume_index(),
+                      filter.volume_count());
+  }
   // An outcome holds the key of every result, so it may exceed kMaxValueBytes. kMaxRequestBytes bounds it.
   std::string_view previous_id;
   for (const v1::PutOutcomesRequest::Outcome& outcome : request.outcomes()) {

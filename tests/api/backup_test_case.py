@@ -69,7 +69,7 @@ class BackupTestCase(LabTestCase):
         return directory / "client.json"
 
     @contextlib.contextmanager
-    def pause_restore(self, arguments: str, chunk_path: Path) -> Iterator[None]:
+    def pause_restore(self, arguments: str, chunk_path: Path, *, is_verified_first: bool = True) -> Iterator[None]:
         """Runs a restore that has begun, and blocks in its read of `chunk_path`, until the context ends."""
         chunk = chunk_path.read_bytes()
 
@@ -80,10 +80,10 @@ class BackupTestCase(LabTestCase):
         create_fifo()
         with ThreadPoolExecutor() as executor:
             restore = executor.submit(self.run_command, f"backup restore {arguments}")
-            # The first read only verifies the chunk.
-            with chunk_path.open("wb") as fifo:
-                create_fifo()
-                fifo.write(chunk)
+            if is_verified_first:
+                with chunk_path.open("wb") as fifo:
+                    create_fifo()
+                    fifo.write(chunk)
             with chunk_path.open("wb") as fifo:
                 chunk_path.unlink()
                 chunk_path.write_bytes(chunk)

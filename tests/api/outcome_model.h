@@ -8,8 +8,10 @@
 
 #include <deque>
 #include <map>
+#include <random>
 #include <set>
 
+#include "backup/outcome_batcher.h"
 #include "cluster/outcome_restorer.h"
 #include "cluster/timestamp_samples.h"
 #include "common/connect_protocol.h"
@@ -162,6 +164,16 @@ class OutcomeModel {
     }
   }
 
+  bool put_outcomes(const v1::PutOutcomesRequest& request) {
+    put_requests.push_back(request);
+    EXPECT_TRUE(validate_request(request, map_));
+    Result<v1::PutOutcomesResponse> result = tl::unexpected(make_cell_conflict_error());
+    while (!result && result.error().code == ErrorCode::kResourceExhausted)
+      write_restored_outcomes(backend_, {}, request,
+                              [&](Result<v1::PutOutcomesResponse> reply) { result = std::move(reply); });
+    return result.has_value();
+  }
+
   Copy create_copy() { return {state, get_settings().restores()}; }
 
   // Versions follow the clock, and go on increasing.
@@ -207,6 +219,9 @@ class OutcomeModel {
   // Runs once, after the next read of outcomes and before its reply.
   std::function<void()> interleave_read;
   int read_count = 0;
+  // Each call of PutOutcomes is a step of its restore. Otherwise those of a keyspace and a phase are one.
+  bool has_step_per_call = false;
+  std::vector<v1::PutOutcomesRequest> put_requests;
   std::optional<Error> read_error;
   // A call that needs one of its volumes fails.
   std::string unavailable_keyspace;
@@ -267,8 +282,11 @@ class OutcomeModel {
       for (const char* keyspace : kKeyspaces) {
         if (!KeyRange::from_prefix(prefix).overlaps_keyspace(keyspace)) continue;
         steps.emplace_back(
-            [=, this, cells = backup.has_outcomes ? list_cells(backup.state, keyspace) : CellRecords()] {
-              return restore_outcomes(*restorer, restore.id(), phase, keyspace, cells);
+            [=, this, &steps,
+             cells = backup.has_outcomes ? list_cells(backup.state, keyspace) : CellRecords()] {
+              const RestoreSteps calls = plan_outcome_calls(*restorer, restore.id(), phase, keyspace, cells);
+              if (has_step_per_call) steps.insert(steps.begin(), calls.begin(), calls.end());
+              return has_step_per_call || std::ranges::all_of(calls, [](const auto& call) { return call(); });
             });
       }
     };
@@ -291,11 +309,16 @@ class OutcomeModel {
     return true;
   }
 
-  bool restore_outcomes(const OutcomeRestorer& restorer, const std::string& restore_id, RestorePhase phase,
-                        const std::string& keyspace, const CellRecords& restored) {
-    v1::PutOutcomesRequest request;
-    request.set_keyspace(keyspace);
-    request.set_restore_id(restore_id);
+  RestoreSteps plan_outcome_calls(const OutcomeRestorer& restorer, const std::string& restore_id,
+                                  RestorePhase phase, const std::string& keyspace,
+                                  const CellRecords& restored) {
+    v1::PutOutcomesRequest header;
+    header.set_keyspace(keyspace);
+    header.set_restore_id(restore_id);
+    header.set_precedes_records(phase == RestorePhase::kMark);
+    VolumeCounts volume_counts;
+    for (const char* name : kKeyspaces) volume_counts[name] = kVolumeCount;
+    OutcomeBatcher batcher(header, volume_counts);
     const CellRecords stored = list_cells(state, keyspace);
     CellRecords all = stored;
     all.insert(restored.begin(), restored.end());
@@ -304,15 +327,15 @@ class OutcomeModel {
         return cells.contains(key) ? &cells.at(key) : nullptr;
       };
       if (auto outcome = restorer.plan_cell(phase, find_cell(stored), find_cell(restored)).value())
-        *request.add_outcomes() = std::move(*outcome);
+        batcher.add_outcome(std::move(*outcome));
     }
-    if (request.outcomes().empty()) return true;
-    EXPECT_TRUE(validate_request(request, map_));
-    Result<v1::PutOutcomesResponse> result = tl::unexpected(make_cell_conflict_error());
-    while (!result && result.error().code == ErrorCode::kResourceExhausted)
-      write_restored_outcomes(backend_, {}, request,
-                              [&](Result<v1::PutOutcomesResponse> reply) { result = std::move(reply); });
-    return result.has_value();
+    RestoreSteps calls;
+    for (OutcomeBatcher::Stage stage : batcher.get_stages()) {
+      std::ranges::shuffle(stage, random_);
+      for (const OutcomeBatcher::Batch& batch : stage)
+        calls.emplace_back([this, request = batcher.make_request(batch)] { return put_outcomes(request); });
+    }
+    return calls;
   }
 
   bool restore_record(const v1::Restore& restore, const std::string& key, const Record& source) {
@@ -427,6 +450,7 @@ class OutcomeModel {
   }
 
   Timestamp version_;
+  std::mt19937 random_{static_cast<uint32_t>(version_)};
   wire::MapUpdate update_;
   ClusterMap map_;
   const OutcomeBackend backend_{map_, std::bind_front(&OutcomeModel::run_commit, this),

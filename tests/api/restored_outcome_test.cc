@@ -201,6 +201,8 @@ struct ScenarioOptions {
   bool has_concurrent_restores = false;
   bool has_rollbacks = false;
   bool has_expiry = false;
+  // See OutcomeModel::has_step_per_call.
+  bool has_step_per_call = false;
 };
 
 // Random commits, resends, backups and restores in three clusters, two of which have one id. The records'
@@ -208,6 +210,7 @@ struct ScenarioOptions {
 class ResendScenario {
  public:
   ResendScenario(uint32_t seed, ScenarioOptions options) : random_(seed), options_(options) {
+    for (OutcomeModel& cluster : clusters_) cluster.has_step_per_call = options.has_step_per_call;
     for (int index = 0; index < 8; ++index) {
       std::vector<std::string> keys;
       std::ranges::sample(kKeys, std::back_inserter(keys), static_cast<int>(1 + draw_index(3)), random_);
@@ -377,7 +380,8 @@ void run_scenarios(ScenarioOptions options) {
   int confirmed_count = 0;
   for (int seed = 0; seed < kSeedCount; ++seed) {
     ResendScenario scenario(seed, options);
-    for (int step = 0; step < (options.has_concurrent_restores ? 400 : 120); ++step) {
+    const int step_count = options.has_step_per_call ? 800 : options.has_concurrent_restores ? 400 : 120;
+    for (int step = 0; step < step_count; ++step) {
       scenario.run_step();
       ASSERT_FALSE(testing::Test::HasFailure()) << "seed " << seed << ", step " << step;
     }
@@ -390,6 +394,9 @@ TEST(RandomRestoreTest, AnswersMatchTheAncestryOfTheRecords) { run_scenarios({})
 TEST(RandomRestoreTest, AnswersMatchAfterRollbacks) { run_scenarios({.has_rollbacks = true}); }
 TEST(RandomRestoreTest, AnswersMatchDuringRestores) {
   run_scenarios({.has_concurrent_restores = true, .has_rollbacks = true});
+}
+TEST(RandomRestoreTest, AnswersMatchBetweenTheCallsOfRestores) {
+  run_scenarios({.has_concurrent_restores = true, .has_rollbacks = true, .has_step_per_call = true});
 }
 TEST(RandomRestoreTest, AnswersMatchForADay) {
   run_scenarios({.has_concurrent_restores = true, .has_rollbacks = true, .has_expiry = true});

@@ -232,7 +232,7 @@ class RepositoryFaultTest(BackupTestCase):
         first_base, needed_base, *_ = sorted(self.directory.glob("retained/base-*"))
 
         restore_arguments = f"retained --key-file key --at {moments[1]} --config {config_path}"
-        with self.pause_restore(restore_arguments, min(needed_base.glob("*[0-9]"))):
+        with self.pause_restore(restore_arguments, min(needed_base.glob("*[0-9]")), is_verified_first=False):
             self.start_follower(f"{arguments} --retention-days 0")
             wait_until(lambda: not first_base.exists(), "the first base is deleted")
             self.assertIn(moments[1], self.run_backup("list retained"))

@@ -161,7 +161,8 @@ class NodeTaskTest(NodeTaskTestCase):
             self.assertIn(f"0 different records replaced, {extra_count} records outside", output)
             self.assertNotIn("one pass", output)
             self.assertEqual(scan_cluster(other, "moment/"), expected)
-        self.assertEqual(sum(self.count_finished_tasks("restore", location, other.parent)), 32)
+        # The first restore has nothing to compare.
+        self.assertEqual(sum(self.count_finished_tasks("restore", location, other.parent)), 24)
 
     def test_bases_share_unchanged_images_until_the_last_one_expires(self) -> None:
         location = self.root / "shared"
@@ -315,7 +316,7 @@ class InterruptedRestoreTest(NodeTaskTestCase):
 
         # The partitions are in the order of the keyspaces' names.
         chunk = next(location.glob("base-*/0003-00000000"))
-        with block_read(chunk) as wait_for_reader:
+        with block_read(chunk, earlier_read_count=0) as wait_for_reader:
             restore = self.start_restore(arguments)
             wait_for_reader()
             self.assertEqual(connect(office).commit(fee, transaction_id="receipt").version, receipt.version)

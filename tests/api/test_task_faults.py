@@ -21,6 +21,9 @@ SEED = int(os.environ.get("TWINSTORE_TEST_SEED", "1"))
 PARTITION_COUNT = 8
 LAB_OPTIONS = f"--nodes-per-site 2 --disk-groups 2 --volumes {PARTITION_COUNT} --preferred-site north"
 LOCATION = "s3://backups/snapshot"
+# A task of a restore reads the catalog and one chunk. One checks the outcomes, one for each partition compares the
+# records, and one marks the outcomes. This is its last request; those that write the records follow.
+MARK_REQUEST_NUMBER = 2 * (PARTITION_COUNT + 2)
 KEYS = [f"north/{index:04}" for index in range(1200)]
 
 
@@ -120,7 +123,7 @@ class TaskFaultTest(unittest.TestCase):
         records = self.lab.require_reply(None, "Get", {"keys": KEYS})["records"]
         return {record["key"]: record["value"]["text"] for record in records if "value" in record}
 
-    def check_backup_and_restore(self, fault: str, *options: object) -> None:
+    def check_backup_and_restore(self, fault: str, *options: object, restore_request_number: int = 0) -> None:
         self.restart_with_store(self.lab.nodes)
         saved = self.write_random_records("saved")
         with self.inject_fault(fault, self.random.randint(1, 4 * PARTITION_COUNT)):
@@ -128,8 +131,8 @@ class TaskFaultTest(unittest.TestCase):
             if fault != "cut":
                 self.assertIn(f"a task moves from node {self.faulty_node}", output)
             self.write_random_records("faulty")
-        # In each of the two passes, a task reads the catalog and one chunk.
-        with self.inject_fault(fault, self.random.randint(2 * PARTITION_COUNT + 1, 4 * PARTITION_COUNT)):
+        number = restore_request_number or MARK_REQUEST_NUMBER + self.random.randint(1, 2 * PARTITION_COUNT)
+        with self.inject_fault(fault, number):
             output = self.run_backup("restore", "--existing", "replace", *options)
             if fault != "cut":
                 self.assertIn(f"a task moves from node {self.faulty_node}", output)
@@ -139,6 +142,9 @@ class TaskFaultTest(unittest.TestCase):
 
     def test_tasks_move_from_a_node_whose_store_hangs(self) -> None:
         self.check_backup_and_restore("hang", "--timeout", 30)
+
+    def test_task_that_marks_outcomes_moves_from_a_killed_node(self) -> None:
+        self.check_backup_and_restore("kill", restore_request_number=MARK_REQUEST_NUMBER)
 
     def test_tasks_move_from_a_killed_node(self) -> None:
         self.check_backup_and_restore("kill")

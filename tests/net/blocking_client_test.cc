@@ -9,11 +9,12 @@
 #include <mutex>
 #include <thread>
 
-#include "backup/restore_session.h"
+#include "backup/restore_task.h"
 #include "backup/snapshot_backup.h"
 #include "import/importer.h"
 #include "net/http_server.h"
 #include "tests/net/cluster_fixture.h"
+#include "twinstore/wire/outcome.pb.h"
 
 namespace twinstore {
 namespace {
@@ -198,7 +199,7 @@ TEST_F(BlockingClientTest, RestoreSucceedsOnAnUplinkThatCannotCarryAllBatchesWit
   upload_time_per_byte = 3us;
   wire::StoredOutcome outcome;
   outcome.mutable_error()->resize(1000, 'x');
-  const auto read_outcomes = [&](const RestoreSource::RecordHandler& handle_record) {
+  const auto read_outcomes = [&](const KeyRange&, const RestoreSource::RecordHandler& handle_record) {
     Result<> handled;
     for (uint64_t index = 0; handled && index < kOutcomeCount; ++index) {
       v1::Record record;
@@ -208,13 +209,14 @@ TEST_F(BlockingClientTest, RestoreSucceedsOnAnUplinkThatCannotCarryAllBatchesWit
     }
     return handled;
   };
-  v1::Restore restore;
-  restore.set_source_cluster_id("source");
-  const Result<> restored =
-      RestoreSession::begin_sessions(*client, {.timeout = 9s}, restore, true, {restore})
-          .and_then([&](auto sessions) {
-            return sessions.front().restore_outcomes(RestorePhase::kCopy, "north", read_outcomes);
-          });
+  wire::RestoreTask task;
+  task.mutable_restore()->set_id("restore");
+  task.mutable_restore()->set_source_cluster_id("source");
+  task.mutable_outcomes()->mutable_range()->set_keyspace("north");
+  const Result<RestoreCounts> restored = run_restore_task(task, {.client = *client,
+                                                                 .options = {.timeout = 9s},
+                                                                 .read_range = read_outcomes,
+                                                                 .report_progress = [](uint64_t) {}});
   EXPECT_TRUE(restored) << restored.error().message;
   EXPECT_GT(uploaded_bytes, kOutcomeCount * outcome.error().size());
   // A batch that times out is sent again.

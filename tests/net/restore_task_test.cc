@@ -7,6 +7,7 @@
 
 #include "net/http_server.h"
 #include "tests/net/cluster_fixture.h"
+#include "twinstore/wire/outcome.pb.h"
 
 namespace twinstore {
 namespace {
@@ -76,6 +77,35 @@ class RestoreTaskTest : public ClusterFixture, public HttpHandler {
     });
   }
 
+  // Runs `task_` on a backup with `outcome_count` failures of 4 KiB, and keeps its latest progress.
+  std::future<Result<RestoreCounts>> start_outcome_task(int outcome_count) {
+    task_.mutable_outcomes()->mutable_range()->set_keyspace("north");
+    const auto read_range = [=, this](const KeyRange& range,
+                                      const RestoreSource::RecordHandler& handle_cell) {
+      wire::StoredOutcome failure;
+      failure.mutable_error()->resize(4096, 'x');
+      v1::Record cell;
+      cell.mutable_value()->set_data(failure.SerializeAsString());
+      Result<> handled;
+      for (int index = 0; handled && index < outcome_count; ++index) {
+        cell.set_key(fmt::format("\x01{:09}", index));
+        if (cell.key() < range.start) continue;
+        ++read_count_;
+        handled = handle_cell(cell);
+      }
+      return handled;
+    };
+    return std::async(std::launch::async, [=, this] {
+      return run_restore_task(task_,
+                              {.client = *client_,
+                               .options = {.timeout = kWaitTimeout},
+                               .stop = stop_.get_token(),
+                               .read_range = read_range,
+                               .report_progress = [](uint64_t) {},
+                               .save_progress = [this](const RestoreCounts& counts) { progress_ = counts; }});
+    });
+  }
+
   void set_busy_method(std::string method) {
     const std::scoped_lock lock(mutex_);
     busy_method_ = std::move(method);
@@ -101,6 +131,8 @@ class RestoreTaskTest : public ClusterFixture, public HttpHandler {
   wire::RestoreTask task_;
   std::stop_source stop_;
   std::atomic<int> read_count_ = 0;
+  std::atomic<int> put_outcome_count_ = 0;
+  RestoreCounts progress_;
 
  private:
   [[nodiscard]] v1::Record get_record(const std::string& key) const {
@@ -131,6 +163,8 @@ class RestoreTaskTest : public ClusterFixture, public HttpHandler {
       for (const std::string& key : request.keys()) *response.add_records() = get_record(key);
       return response.SerializeAsString();
     }
+    if (v1::PutOutcomesRequest request; method == "PutOutcomes" && request.ParseFromString(body))
+      put_outcome_count_ += request.outcomes_size();
     if (method != "Scan") return "";
     v1::ScanResponse response;
     for (const auto& [key, record] : records_) *response.add_records() = record;
@@ -193,6 +227,26 @@ TEST_F(RestoreTaskTest, QueuedBatchesHoldAtMost32MiB) {
   set_busy_method("");
   EXPECT_TRUE(result.get());
   EXPECT_EQ(count_records(), 20);
+}
+
+TEST_F(RestoreTaskTest, TaskWithFiveDaysOfOutcomesBuffersAtMost32MiBAndStops) {
+  set_busy_method("PutOutcomes");
+  auto result = start_outcome_task(500'000'000);
+  wait_for_refusals(100);
+  EXPECT_LE(read_count_, (32 << 20) / 4096);
+  stop_.request_stop();
+  EXPECT_FALSE(result.get());
+}
+
+TEST_F(RestoreTaskTest, MovedTaskContinuesAfterTheOutcomesThatItHasWritten) {
+  constexpr int kOutcomeCount = 20'000;
+  ASSERT_TRUE(start_outcome_task(kOutcomeCount).get());
+  EXPECT_EQ(put_outcome_count_.exchange(0), kOutcomeCount);
+  const uint64_t saved_count = progress_.equal_count();
+  ASSERT_GT(saved_count, kOutcomeCount / 2);
+  *task_.mutable_progress() = progress_;
+  EXPECT_EQ(start_outcome_task(kOutcomeCount).get().value().equal_count(), kOutcomeCount);
+  EXPECT_EQ(put_outcome_count_, kOutcomeCount - saved_count);
 }
 
 }  // namespace
