@@ -77,6 +77,7 @@ class Disk {
   // No I/O completes.
   void hang();
   void slow_down(Duration extra_latency) { extra_latency_ = extra_latency; }
+  void delay_export(Duration delay) { options_.export_delay = delay; }
   // Each chunk of a snapshot takes this much longer to store, as on a machine with slow CPUs.
   void delay_ingestion(Duration delay) { ingestion_delay_ = delay; }
   // Each sync takes as much longer as its entries need at this rate.

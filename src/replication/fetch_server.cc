@@ -32,11 +32,16 @@ wire::FetchReply copy_reply_head(const wire::FetchReply& reply) {
   return head;
 }
 
+// The bound keeps a disk that hung for long from repelling its node's fetches for longer still.
+void FetchServer::record_delay(const ActiveRead& read) const {
+  context_.pacer.record_read_delay(std::min(context_.runtime.now() - read.start_time, kFetchTimeout));
+}
+
 void FetchServer::tick() {
   streams_.remove_if([](const ChunkStream& stream) { return stream.is_unused(); });
   const Time now = context_.runtime.now();
   for (auto& [id, read] : active_reads_) {
-    context_.pacer.record_read_delay(now - read.start_time);
+    record_delay(read);
     if (now < read.notice_time) continue;
     // A hung disk lets the fetch time out, so that the requester tries another source.
     const DiskHealth health = replica_.get_disk().store.get_health();
@@ -48,8 +53,7 @@ void FetchServer::tick() {
 }
 
 void FetchServer::send_reply(NodeId requester, const wire::Fetch& fetch, wire::PeerMessage reply) {
-  if (const auto read = active_reads_.extract(fetch.fetch_id()))
-    context_.pacer.record_read_delay(context_.runtime.now() - read.mapped().start_time);
+  if (const auto read = active_reads_.extract(fetch.fetch_id())) record_delay(read.mapped());
   send_fetch_reply(context_, requester, fetch, std::move(reply));
 }
 

@@ -27,6 +27,7 @@ class FetchServer {
     Time notice_time{};
   };
 
+  void record_delay(const ActiveRead& read) const;
   void serve_entries(NodeId requester, const wire::Fetch& fetch, WorkClass work_class);
   void serve_state(NodeId requester, const wire::Fetch& fetch, WorkClass work_class);
   void serve_chunk(NodeId requester, const wire::Fetch& fetch);

@@ -113,7 +113,7 @@ void GapFetcher::tick() {
     cursor_.has_timed_out = true;
     handle_failure();
   }
-  if (outstanding_ && now >= review_time_) review_source();
+  if (outstanding_ && now >= review_time_) review_fetch();
   if (now >= resume_time_) request_next();
 }
 
@@ -229,27 +229,38 @@ Duration GapFetcher::get_source_delay(DiskId source) const {
   return context_.pacer.get_source_delay(context_.map.get_disk(source).node());
 }
 
-void GapFetcher::review_source() {
+bool GapFetcher::is_last_copy() const { return !is_urgent_ && make_fetch_demand().full_copy_count <= 1; }
+
+void GapFetcher::review_fetch() {
   review_time_ = context_.runtime.now() + review_interval_;
-  const DiskId source = outstanding_->source_disk();
-  // A later step of a pass follows a failure of the first source.
-  if (is_urgent_ || is_commit_log(replica_.get_volume()) || cursor_.step % sources_.size() != 0 ||
-      log_holder_ != 0 || outstanding_->snapshot().needs_state())
+  if (is_urgent_ || is_commit_log(replica_.get_volume()) || log_holder_ != 0 ||
+      outstanding_->snapshot().needs_state())
     return;
+  // The reply keeps the rank that it was queued with, and may wait behind whole volumes.
+  wire::Fetch current = *outstanding_;
+  current.set_is_last_copy(is_last_copy());
+  if (!try_change_source() && rank_reply(context_.map, current) >= reply_rank_) return;
+  outstanding_.reset();
+  send_fetch();
+}
+
+bool GapFetcher::try_change_source() {
+  // A later step of a pass follows a failure of the first source.
+  if (cursor_.step % sources_.size() != 0) return false;
+  const DiskId source = get_source();
   sort_sources(source);
-  if (get_source() == source) return;
+  if (get_source() == source) return false;
   TWINSTORE_PROBE("resync.change_source");
   abandoned_source_ = {source, get_source_delay(source)};
   review_interval_ *= 2;
   // A source queues one reply for each copy, so this short one replaces the data that it has yet to send.
-  wire::PeerMessage cancellation;
-  *cancellation.mutable_fetch() = *outstanding_;
-  cancellation.mutable_fetch()->set_fetch_id(outstanding_->fetch_id() - 1);
-  *cancellation.mutable_fetch()->mutable_snapshot() = {};
-  cancellation.mutable_fetch()->mutable_snapshot()->set_needs_state(true);
-  context_.send_to_disk(source, Lane::kData, std::move(cancellation));
-  outstanding_.reset();
-  send_fetch();
+  wire::PeerMessage message;
+  wire::Fetch& cancellation = *message.mutable_fetch() = *outstanding_;
+  cancellation.set_fetch_id(outstanding_->fetch_id() - 1);
+  cancellation.clear_snapshot();
+  cancellation.mutable_snapshot()->set_needs_state(true);
+  context_.send_to_disk(source, Lane::kData, std::move(message));
+  return true;
 }
 
 void GapFetcher::send_fetch() {
@@ -270,7 +281,7 @@ void GapFetcher::send_fetch() {
   fetch.set_fetch_id(context_.runtime.generate_random());
   fetch.set_max_bytes(kChunkFetchBytes);
   fetch.set_is_urgent(is_urgent_);
-  fetch.set_is_last_copy(!is_urgent_ && make_fetch_demand().full_copy_count <= 1);
+  fetch.set_is_last_copy(is_last_copy());
 
   const std::optional<LogRun> gap = replica_.is_base_usable() ? replica_.find_gap(last_index_) : std::nullopt;
   const auto request_entries = [&](const LogRun& run) {
@@ -309,6 +320,7 @@ void GapFetcher::send_fetch() {
 void GapFetcher::send_outstanding() {
   wire::PeerMessage message;
   *message.mutable_fetch() = *outstanding_;
+  reply_rank_ = rank_reply(context_.map, *outstanding_);
   review_time_ = context_.runtime.now() + review_interval_;
   timeout_time_ = context_.runtime.now() + kFetchTimeout;
   context_.send_to_disk(outstanding_->source_disk(), Lane::kData, std::move(message));

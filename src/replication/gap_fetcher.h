@@ -64,8 +64,10 @@ class GapFetcher {
   // `preferred_source` stays first unless another is much less busy. It may be 0.
   void sort_sources(DiskId preferred_source);
   [[nodiscard]] Duration get_source_delay(DiskId source) const;
-  // Repeats `outstanding_` at another source, if that has become much less busy.
-  void review_source();
+  // Repeats `outstanding_` if another source has become much less busy, or if its reply would now rank lower.
+  void review_fetch();
+  bool try_change_source();
+  [[nodiscard]] bool is_last_copy() const;
   // Also forgets the chunks that are being stored.
   void cancel_requests();
   void handle_failure();
@@ -118,6 +120,8 @@ class GapFetcher {
   size_t mean_entry_bytes_ = 1024;
   // Of the entries fetched since this fetcher last flushed the store.
   uint64_t unflushed_bytes_ = 0;
+  // Of `outstanding_`, when it was sent.
+  uint64_t reply_rank_ = 0;
   // The source that a fetch last left, and its delay then. An idle source reports none, however slow it is.
   std::pair<DiskId, Duration> abandoned_source_;
   // It doubles with each fetch that changes its source, so a reply that is slow from every source arrives.

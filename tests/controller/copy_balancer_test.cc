@@ -91,6 +91,8 @@ class CopyBalancerTest : public testing::Test {
   }
 
   ClusterMap map;
+  // Its syncing members never catch up.
+  VolumeId unfinished_volume = 0;
   std::function<uint64_t(VolumeId)> get_bytes = [](VolumeId) { return 6 * kGigabyte; };
   // In units of 2 TB.
   std::function<uint32_t(NodeId)> get_disk_size = [](NodeId) { return 1; };
@@ -107,7 +109,7 @@ class CopyBalancerTest : public testing::Test {
       report.set_epoch(volume.config().epoch());
       report.set_is_activated(true);
       for (const wire::Member& member : volume.config().members()) {
-        if (!member.is_in_sync()) report.add_caught_up_disks(member.disk());
+        if (!member.is_in_sync() && id != unfinished_volume) report.add_caught_up_disks(member.disk());
         if (is_commit_log(id)) continue;
         wire::DiskUsage& usage = *disks[member.disk()].mutable_usage();
         wire::VolumeBytes& row = *usage.add_volumes();
@@ -195,6 +197,24 @@ TEST_F(CopyBalancerTest, DisksGetCopiesInProportionToTheirCapacity) {
   get_disk_size = [](NodeId node) { return node % 3 == 1 ? 2 : 1; };
   plan_until_settled();
   expect_even_keyspaces();
+}
+
+TEST_F(CopyBalancerTest, NothingMovesWhileAnotherVolumeRegainsACopy) {
+  create_cluster({.nodes_per_site = 8, .disks_per_node = 2, .volume_count = 32}, 4);
+  add_remaining_nodes();
+  wire::MapUpdate update;
+  wire::VolumeInfo& volume = *update.add_volumes() = map.get_volume(1);
+  auto& members = *volume.mutable_config()->mutable_members();
+  wire::Member& member = members[members[0].disk() == volume.config().owner() ? 1 : 0];
+  member.set_is_in_sync(false);
+  member.set_copy_start_epoch(volume.config().epoch());
+  volume.set_degraded_since_seconds(1);
+  map.stamp_update(update);
+  ASSERT_TRUE(map.apply(update));
+  unfinished_volume = 1;
+  EXPECT_EQ(plan_until_settled(), 0);
+  unfinished_volume = 0;
+  EXPECT_GT(plan_until_settled(), 0);
 }
 
 // The one small machine must hold a copy of every volume, so each of its copies has lighter disks that it

@@ -188,26 +188,27 @@ TEST_F(ResynchronizationTest, KeyspacesAreMirroredInTheOrderOfTheirRepairPriorit
   EXPECT_EQ(get_scenario().get_status().value().volumes(0).repair_priority(), v1::REPAIR_PRIORITY_LOW);
 }
 
-// An empty North, and volumes of about 12 chunks each.
+// An empty North, and volumes of about 250 KB each.
 class SiteRebuildTest : public ResynchronizationTest {
  protected:
   static constexpr uint32_t kVolumeCount = 36;
 
   void start_rebuild() {
-    start_cluster({.disks_per_node = 4,
-                   .keyspaces = {{"south", kSouth, kVolumeCount}},
-                   .scrub_interval = 24h,
-                   .disk = {.trim_probability = 1, .max_page_bytes = 20'000}});
-    write_records(27'000, "south");
+    start_cluster(
+        {.disks_per_node = 4,
+         .keyspaces = {{"images", kSouth, kVolumeCount / 2}, {"licences", kSouth, kVolumeCount / 2}},
+         .scrub_interval = 24h,
+         .disk = {.trim_probability = 1, .max_page_bytes = 20'000}});
+    for (const char* keyspace : {"images", "licences"}) write_records(13'500, keyspace);
     empty_north();
     run_for(10s);
     get_network().set_link_rate(1'000'000);
     restart(get_north_nodes());
   }
 
-  int count_first_copies() {
+  int count_first_copies(VolumeId first = 1, VolumeId last = kVolumeCount) {
     int count = 0;
-    for (VolumeId volume = 1; volume <= kVolumeCount; ++volume) count += has_north_copy(volume) ? 1 : 0;
+    for (VolumeId volume = first; volume <= last; ++volume) count += has_north_copy(volume) ? 1 : 0;
     return count;
   }
 };
@@ -222,17 +223,28 @@ TEST_F(SiteRebuildTest, FirstCopiesFinishOneAfterAnotherSoThatSecondCopiesOverla
   ASSERT_TRUE(wait_until([&] { return count_first_copies() >= int{kVolumeCount / 3}; }));
   const size_t early_bytes = *link_bytes;
   fmt::print("{:.1f} s\n", measure_repair() / 1.0s);
+  fmt::print("{} of {} bytes\n", early_bytes, *link_bytes);
   EXPECT_LT(early_bytes, 0.6 * *link_bytes);
 }
 
-TEST_F(SiteRebuildTest, F28FetchesLeaveASourceThatHardlySends) {
+TEST_F(SiteRebuildTest, RaisedPriorityAppliesToFetchesThatAlreadyWait) {
+  constexpr int kHalfCount = kVolumeCount / 2;
   start_rebuild();
-  // As with a window that has collapsed, the notices that keep the fetches from timing out still arrive.
-  get_network().add_fault({.sources = get_north_nodes(),
-                           .targets = {get_cluster().list_nodes(kSouth).front()},
-                           .is_symmetric = false,
-                           .selector = [](const Message& message) { return message.has_fetch_reply(); },
-                           .extra_latency = 2s});
+  get_network().set_link_rate(300'000);
+  ASSERT_TRUE(wait_until([&] { return count_first_copies() > 0; }));
+  ASSERT_TRUE(set_priority("licences", v1::REPAIR_PRIORITY_HIGH));
+  ASSERT_TRUE(get_scenario().get_world().run_until(
+      [&] { return count_first_copies(kHalfCount + 1) >= kHalfCount / 3; }, kRecoveryTimeout));
+  fmt::print("{} images\n", count_first_copies(1, kHalfCount));
+  EXPECT_LE(count_first_copies(1, kHalfCount), kHalfCount / 3);
+}
+
+TEST_F(SiteRebuildTest, F28FetchesLeaveASourceThatReadsSlowly) {
+  start_rebuild();
+  const ClusterMap& map = get_cluster().get_map();
+  for (const auto& [id, disk] : map.get_disks()) {
+    if (disk.node() == get_cluster().list_nodes(kSouth).front()) get_cluster().get_disk(id).delay_export(4s);
+  }
   const Duration duration = measure_repair();
   fmt::print("{:.1f} s\n", duration / 1.0s);
   EXPECT_LT(duration, 35s);
