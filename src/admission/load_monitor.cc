@@ -62,8 +62,7 @@ LiveTraffic LoadMonitor::get_live_traffic() const {
           .has_link_backlog = cluster_load_.has_link_backlog(),
           .mean_counter_latency = baseline_.get_mean_latency(),
           .repair_pressure = get_repair_pressure(SheddableWork::kBatchWorkAndRepairs),
-          .last_copy_repair_pressure = get_repair_pressure(SheddableWork::kLastCopyRepairs),
-          .has_last_copy_repair = repair_impact_.has_last_copy_repair()};
+          .last_copy_repair_pressure = get_repair_pressure(SheddableWork::kLastCopyRepairs)};
 }
 
 bool LoadMonitor::is_repair_taking_cpu() const {

@@ -138,14 +138,11 @@ TEST_F(SnapshotSpaceTest, SnapshotThatMayNotFitLeavesTheSpaceToTheLogsOfALastCop
   EXPECT_TRUE(is_out_of_space());
 }
 
-TEST_F(FetchSchedulerTest, LastCopyRepairLeavesOtherVolumesOneFetchPerPath) {
-  scheduler.adjust({.has_last_copy_repair = true});
+TEST_F(FetchSchedulerTest, LastCopiesAndSaferVolumesDoNotHoldEachOtherBack) {
   request_chunks(1, 5, ResyncPath::kLink);
   request_chunks(6, 10, ResyncPath::kSite);
   for (const VolumeId volume : {11, 12})
     request_permit({.volume = volume, .target = 1, .full_copy_count = 1});
-  runtime.run_for(1ms);
-  EXPECT_THAT(granted_volumes, ElementsAre(1, 6, 11, 12));
   run_with_traffic({}, 1s);
   EXPECT_EQ(permits.size(), 12);
 }

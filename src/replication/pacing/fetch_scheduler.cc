@@ -92,8 +92,7 @@ void FetchScheduler::adjust(const LiveTraffic& live) {
     // A replay must outrun its volume's new entries, and already has the event loop's lowest priority.
     const bool may_pause = &path != &paths_[static_cast<size_t>(ResyncPath::kOwnLog)];
     path.last_copy_window.adjust(live.last_copy_repair_pressure, now, may_pause ? kMinLastCopyShare : 1);
-    path.window.adjust(live.repair_pressure, now, may_pause ? kMinShare : 1,
-                       live.has_last_copy_repair ? 1 : FetchWindow::kNoLimit);
+    path.window.adjust(live.repair_pressure, now, may_pause ? kMinShare : 1);
   }
   if (was_holding_back) schedule_grants();
 }

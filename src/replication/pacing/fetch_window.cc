@@ -28,14 +28,14 @@ void FetchWindow::add_fetches(int count, Time now) {
   active_count_ += count;
 }
 
-void FetchWindow::adjust(double pressure, Time now, double min_limit, double max_limit) {
+void FetchWindow::adjust(double pressure, Time now, double min_limit) {
   update_debt(now);
   const Duration elapsed = std::min(now - std::exchange(adjustment_time_, now), kDoublingTime);
   // Lowering the unused part of the limit would have no effect.
   if (pressure > 1) limit_ = std::min<double>(limit_, std::max(active_count_, 1));
   limit_ *= std::exp2(std::max(1 - pressure, -1.0) * divide_durations(elapsed, kDoublingTime));
   if (pressure <= 1 && limit_ > kMaxFiniteLimit) limit_ = kNoLimit;
-  limit_ = std::clamp(limit_, min_limit, max_limit);
+  limit_ = std::max(limit_, min_limit);
 }
 
 }  // namespace twinstore

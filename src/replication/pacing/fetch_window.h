@@ -17,7 +17,7 @@ class FetchWindow {
   // `count` is 1 when a fetch starts, and -1 when it ends.
   void add_fetches(int count, Time now);
   // The limit shrinks while `pressure` exceeds 1, and grows while it is lower.
-  void adjust(double pressure, Time now, double min_limit, double max_limit = kNoLimit);
+  void adjust(double pressure, Time now, double min_limit);
 
  private:
   void update_debt(Time now);

@@ -14,8 +14,6 @@ struct LiveTraffic {
   // Above 1, the repairs of volumes with several full copies, or with one, must slow down.
   double repair_pressure = 0;
   double last_copy_repair_pressure = 0;
-  // Some volume has one full copy, and another in the making.
-  bool has_last_copy_repair = false;
 };
 
 }  // namespace twinstore
