@@ -56,6 +56,13 @@ Result<> validate_task(const wire::Task& task) {
                     "task has an invalid partition, part, priority or timeoutMs");
 }
 
+// Tells a task from the others of its pass. `task` is valid.
+std::string describe_share(const wire::Task& task) {
+  if (!task.has_base()) return fmt::format("part {}", task.restore().part().index());
+  const bool has_outcomes = task.base().base().partitions(task.base().partition()).has_outcomes();
+  return fmt::format("partition {}, with {}", task.base().partition(), has_outcomes ? "outcomes" : "records");
+}
+
 Result<Repository> open_repository(const std::string& location, const std::string& root,
                                    const wire::Task& task) {
   if (!location.starts_with(kS3Scheme)) {
@@ -132,13 +139,15 @@ class TaskRunner::RunningTask {
     const std::string description = fmt::format(
         "a task of a {} in {}", task_.has_base() ? "backup" : restore_kind, quote_text(location_));
     spdlog::info("starting {}", description);
+    const auto start_time = std::chrono::steady_clock::now();
     Result<Repository> repository = open_repository(location_, root_, task_);
     if (repository) repository->set_read_observer(count_call_);
     const Result<> result = repository.and_then([this](const Repository& opened) {
       return task_.has_base() ? write_base_partition(opened) : restore_part(opened);
     });
     // The message may name a key, so only the command gets it.
-    spdlog::info("{} has {}", description, result ? "finished" : "failed");
+    spdlog::info("{} has {} after {} s: {}", description, result ? "finished" : "failed",
+                 (std::chrono::steady_clock::now() - start_time) / 1s, describe_share(task_));
     const std::scoped_lock lock(mutex_);
     status_.set_state(result ? wire::TaskStatus::STATE_FINISHED : wire::TaskStatus::STATE_FAILED);
     if (!repository && !is_transient(repository.error()))
