@@ -32,6 +32,7 @@ Comments in the code cite the labels. The tests in `tests/sim/` whose names begi
 | R4 | A function refuses a renewal for a hold that a stale copy shows. Or it scans a range, and then gets a key that was inserted meanwhile, whose condition exempts it from the range's. | A helper validates the reads before it returns an error or a read-only result. The first read of a key, also as absent from a range, counts for the whole run. |
 | R5 | A function reads a counter, adds 1, and returns the sum as a ticket number. The reply is lost. The rerun sends the same add, gets the stored commit, and returns the next caller's number. | A function's conditions are part of its commit's identity, so a rerun with other reads gets `already_exists`. |
 | H1 | An overwrite is acknowledged before its owner has the decision. A read that begins afterwards passes it. | A read waits for every writer that holds the key when it arrives. An overwrite that locks later takes effect after the read. |
+| H2 | A write is acknowledged before its owner has the decision. A condition on its result is refused against the earlier record. | Without its lock, a condition fails only if its version is not 0 and the record's is higher. The reply's conflict comes from a later read. |
 | M1 | Two nodes of one machine hold a site's copies. The other site is down, and the machine fails. | A site's copies are on different machines, and two on one machine count once towards the target. The controller never chooses members in two disk groups of a single machine. |
 | M2 | A former owner's disk goes to a new node. The next owner takes that node's heartbeat for the end of the lease, and writes while the former node still serves reads. | A disk changes its node only while no configuration of any volume, current or earlier, names it. |
 

@@ -62,6 +62,9 @@ Attempt::Attempt(OwnerContext& owner, CommitWriter& writer, Listener& listener, 
 void Attempt::start() {
   if (!lock_.mutations().empty() && !writer_.has_credit(static_cast<WorkClass>(lock_.priority())))
     return TWINSTORE_PROBE("attempt.wait_for_credit");
+  // While it waited here to fail, it would hold its keys in other volumes.
+  if (std::optional<wire::Vote> refusal = records_.find_outdated_condition(owner_.locks))
+    return refuse(std::move(*refusal));
   stage_ = Stage::kLocking;
   records_.add_locks(*this);
   if (owner_.locks.acquire(*this)) handle_grant();
@@ -73,10 +76,7 @@ void Attempt::handle_grant() {
 }
 
 void Attempt::finish_check() {
-  if (std::optional<wire::Vote> refusal = records_.take_refusal()) {
-    set_retry_delay(*refusal);
-    return refuse(std::move(*refusal));
-  }
+  if (std::optional<wire::Vote> refusal = records_.take_refusal()) return refuse(std::move(*refusal));
   if (const Result<> allowed = check_restores(owner_.node.map, lock_); !allowed) {
     // A former owner's map may be from before the restore finished. The coordinator's probe starts again.
     if (!owner_.node.leases.has_leases(owner_.mirror.get_config())) return finish();
@@ -116,6 +116,7 @@ void Attempt::send_approval() const {
 }
 
 void Attempt::refuse(wire::Vote vote) {
+  set_retry_delay(vote);
   send_vote(owner_, coordinator_, lock_.log(), AttemptId{lock_.attempt_id()}, std::move(vote));
   finish();
 }

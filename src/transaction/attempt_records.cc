@@ -9,7 +9,30 @@ namespace {
 // A vote carries at most this many bytes of conflicting records. The client's node reads larger ones.
 constexpr size_t kMaxConflictBytes = 64 << 10;
 
+void add_conflict(wire::Vote& refusal, const RecordOperation& condition, Timestamp version) {
+  v1::Record& conflict = *refusal.add_conflicts();
+  conflict.set_key(std::string(condition.key));
+  conflict.set_version(version);
+  refusal.add_condition_versions(condition.version);
+}
+
 }  // namespace
+
+std::optional<wire::Vote> AttemptRecords::find_outdated_condition(const LockTable& locks) const {
+  for (const RecordOperation& condition : decode_operations(lock_.conditions())) {
+    // An undecided delete may satisfy a condition on version 0.
+    if (condition.version == 0 || !locks.is_in_use(condition.key)) continue;
+    const std::optional<RecordHead> head = view_.try_read_head(condition.key);
+    if (!head || head->version <= condition.version) continue;
+    TWINSTORE_PROBE("attempt.refuse_outdated_condition");
+    wire::Vote refusal;
+    add_conflict(refusal, condition, head->version);
+    // The record may lack an acknowledged write, so the entry node reads it for the reply.
+    refusal.set_omits_conflict_values(true);
+    return refusal;
+  }
+  return std::nullopt;
+}
 
 void AttemptRecords::add_locks(LockRequest& request) {
   for (const RecordOperation& condition : decode_operations(lock_.conditions())) {
@@ -119,10 +142,7 @@ void AttemptRecords::check_condition(const RecordOperation& condition, const Rec
   const size_t bytes = condition.key.size() + head.cell_bytes;
   if (conflict_bytes_ > 0 && conflict_bytes_ + bytes > kMaxConflictBytes) return;
   conflict_bytes_ += bytes;
-  v1::Record& conflict = *get_refusal().add_conflicts();
-  conflict.set_key(std::string(condition.key));
-  conflict.set_version(head.version);
-  get_refusal().add_condition_versions(condition.version);
+  add_conflict(get_refusal(), condition, head.version);
 }
 
 void AttemptRecords::finish_load() {

@@ -13,7 +13,10 @@ class AttemptRecords {
   // `lock` outlives this object.
   AttemptRecords(RecordView& view, const wire::Lock& lock) : view_(view), lock_(lock) {}
 
-  // Before any other method.
+  // Needs no lock. Returns a refusal if a key that `locks` has in use is cached with a version above that of
+  // its condition. No undecided write can satisfy such a condition (H2).
+  [[nodiscard]] std::optional<wire::Vote> find_outdated_condition(const LockTable& locks) const;
+  // Before any of the following methods.
   void add_locks(LockRequest& request);
   // Once the locks are held. `done` may run inline.
   void check(Task done);

@@ -28,6 +28,14 @@ bool RecordView::try_read(std::string_view key, size_t max_bytes, v1::Record& re
   return true;
 }
 
+std::optional<RecordHead> RecordView::try_read_head(std::string_view key) const {
+  if (const auto found = unapplied_.find(key); found != unapplied_.end())
+    return make_record_head(found->second->version, found->second->value);
+  std::optional<CellHead> head;
+  if (!cells_.try_read_head(key, head)) return std::nullopt;
+  return decode_record_head(head);
+}
+
 void RecordView::list_keys(const KeyRange& range, size_t max_count, const CancellationToken& cancellation,
                            std::function<void(RangeKeyPage)> done) const {
   KeyPresence writes;

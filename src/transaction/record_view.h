@@ -44,10 +44,9 @@ class RecordView {
     CellValue cell;
     return !unapplied_.contains(key) && !cells_.try_read(key, cell);
   }
-  [[nodiscard]] bool needs_disk_for_head(std::string_view key) const {
-    std::optional<CellHead> head;
-    return !unapplied_.contains(key) && !cells_.try_read_head(key, head);
-  }
+  [[nodiscard]] bool needs_disk_for_head(std::string_view key) const { return !try_read_head(key); }
+  // Empty if the head needs I/O.
+  [[nodiscard]] std::optional<RecordHead> try_read_head(std::string_view key) const;
 
   // The size of the value that read() would copy inline from a write that the store does not show yet, or 0.
   [[nodiscard]] size_t get_recent_write_bytes(std::string_view key) const;

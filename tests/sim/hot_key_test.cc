@@ -94,5 +94,67 @@ TEST_F(HotKeyTest, FailuresOnAKeyThatNobodyWritesAreNotDelayed) {
   EXPECT_LT(get_scenario().get_world().now() - start, 40ms);
 }
 
+// kKey has been written, and its owner receives no further decision until release_decisions().
+class UndecidedHolderTest : public ScenarioTest {
+ protected:
+  void SetUp() override {
+    start_cluster(2);
+    former_version = get_scenario().put(kKey, "former").value().version();
+    ASSERT_TRUE(put_text("applied"));
+    wait_for_volume_logs();
+    hold_ = hold_messages(Message::kDecision, {get_owner()});
+  }
+
+  // Returns the version. The entry node is not the owner, because no fault holds a node's messages to itself.
+  Timestamp commit_undecided(const v1::CommitRequest& request) {
+    return wait_for_commit(start_commit(request, list_other_nodes(get_owner()).front())).value().version();
+  }
+
+  // Also puts "south/y".
+  PendingCommit start_conditional_put(Timestamp version) {
+    v1::CommitRequest request = make_put("conditional", kKey, "conditional");
+    add_put(request, "south/y", "conditional");
+    add_condition(request, kKey, version);
+    const PendingCommit pending = start_commit(request, get_owner(2));
+    run_for(30ms);
+    return pending;
+  }
+
+  void release_decisions() { get_network().remove_fault(hold_); }
+
+  Timestamp former_version = 0;
+
+ private:
+  FaultId hold_ = 0;
+};
+
+TEST_F(UndecidedHolderTest, OutdatedConditionKeepsNoOtherKeyLockedAndReportsTheAcknowledgedWrite) {
+  const Timestamp version = commit_undecided(make_put("holder", kKey, "acknowledged"));
+  const PendingCommit pending = start_conditional_put(former_version);
+  EXPECT_TRUE(get_scenario().get("south/y", 100ms));
+  release_decisions();
+  const v1::CommitResponse response = wait_for_commit(pending).value();
+  ASSERT_EQ(response.conflicts_size(), 1);
+  EXPECT_EQ(response.conflicts(0).version(), version);
+  EXPECT_EQ(response.conflicts(0).value().text(), "acknowledged");
+}
+
+TEST_F(UndecidedHolderTest, H2ConditionOnAnAcknowledgedPutHolds) {
+  const PendingCommit pending =
+      start_conditional_put(commit_undecided(make_put("holder", kKey, "acknowledged")));
+  release_decisions();
+  EXPECT_TRUE(is_committed(wait_for_commit(pending)));
+}
+
+TEST_F(UndecidedHolderTest, H2ConditionOnAnAcknowledgedDeleteHolds) {
+  v1::CommitRequest deletion;
+  add_delete(deletion, kKey);
+  deletion.set_transaction_id("holder");
+  commit_undecided(deletion);
+  const PendingCommit pending = start_conditional_put(0);
+  release_decisions();
+  EXPECT_TRUE(is_committed(wait_for_commit(pending)));
+}
+
 }  // namespace
 }  // namespace twinstore::sim
