@@ -58,15 +58,23 @@ TEST_F(LogRetentionTest, ReleasedRecordsAreTrimmedAfterALargeHeaderAndUnreleased
   commit_command(CommandKind::kRelease, commit_records(60));
 
   // The record's index equals its timestamp.
-  wait_until([&] {
+  const auto is_trimmed = [&] {
     replica_->tick();
-    return get_store().get_runs(kFirstCommitLogId).at(0).first > unreleased_timestamp;
-  });
+    const std::vector<LogRun> runs = get_store().get_runs(kFirstCommitLogId);
+    return runs.empty() || runs.front().first > unreleased_timestamp;
+  };
+  // A segment grows until its successor is ready, so only later entries may take it beyond the retention.
+  constexpr VolumeId kOtherVolume = 1;
+  for (LogIndex index = 1; !loop_.run_until(is_trimmed, 2s); index += 20) {
+    ASSERT_LT(index, 1200);
+    append_entries(kOtherVolume, index, index + 19);
+    write_cells(kOtherVolume, {}, index + 19);
+  }
 
   replica_.reset();
   restart_process();
   CommitLogState restored_state;
-  const Replica restored(runtime_, LocalDisk{1, 1, get_store()}, disk_.volumes.at(0), restored_state);
+  const Replica restored(runtime_, LocalDisk{1, 1, get_store()}, disk_.volumes.back(), restored_state);
   EXPECT_EQ(restored_state.get_records().size(), 1);
   EXPECT_EQ(restored_state.get_retained_bytes(), state_.get_records().at(unreleased_timestamp).size());
   EXPECT_EQ(restored_state.get_retained_bytes(), state_.get_retained_bytes());
