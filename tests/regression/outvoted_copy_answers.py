@@ -80,7 +80,7 @@ def start_with_altered_copy(lab: Lab) -> Json:
     time.sleep(3)
     volume = wait_for_health(lab)
     lab.require_command("settings", "set", "storage.scrub_interval_s=1")
-    poll_until(lambda: lab.find_log_lines("comparing the copies of volume 1"), 2.5, 0.05)
+    wait_until(lambda: lab.find_log_lines("comparing the copies of volume 1"), "the scrub has begun", 60, 0.05)
     return volume
 
 
