@@ -34,5 +34,7 @@ Each of the first two rules, and the timestamp, has planted bugs in `sim/planted
 
 ## Result
 
+[Later changes](hot-key-coordination.md) replace the rule for reads, and choose the coordinator.
+
 The first run, on 8 cores with 4 nodes, reached 3,240 tx/s. [performance-0.1.md](../measurements/performance-0.1.md) has the comparison. A transaction with a condition on the hot key gains nothing: it must
 see the previous write, and all but one of the concurrent ones fail anyway.
