@@ -34,8 +34,12 @@ void SlowNodeDetector::assess_site(const MachineTable& machines,
                        }));
   };
   // Two machines share their only round trip within the site, so those across the link tell them apart.
-  const auto get_round_trip_us = site_weight > 2 * kMachineWeight ? &wire::NodeReport::site_round_trip_us
-                                                                  : &wire::NodeReport::link_round_trip_us;
+  const auto get_round_trip_us = [&](const wire::NodeReport* report) {
+    const uint32_t heartbeat_us =
+        site_weight > 2 * kMachineWeight ? report->site_round_trip_us() : report->link_round_trip_us();
+    // Heartbeats pass the loop's queue, and their median hides pauses. A request waits on its way in and out.
+    return std::max(heartbeat_us, 2 * report->delays().cpu_wait_us());
+  };
   const size_t max_slow_weight = std::max(kMachineWeight, site_weight / kMachinesPerSlowMachine);
   const Duration peer_round_trip = select_descending(max_slow_weight, get_round_trip_us) * 1us;
   // Every commit crosses the link, and so may the requests to the next owner.
@@ -47,7 +51,7 @@ void SlowNodeDetector::assess_site(const MachineTable& machines,
       select_descending(site_weight / 2, &wire::NodeReport::loop_busy_percent) <= kMaxPeerBusyPercent;
   for (const wire::NodeReport* report : reports) {
     NodeHistory& node = nodes_.at(report->node());
-    const Duration round_trip = std::invoke(get_round_trip_us, report) * 1us;
+    const Duration round_trip = get_round_trip_us(report) * 1us;
     // A bypassed node still takes its volumes' writes, so its round trips show whether it keeps up with them.
     const bool is_contradicted = node.is_slow ? 2 * round_trip < peer_round_trip + limit : round_trip > limit;
     const Duration return_period = node.is_bypassed ? node.backoff.get_delay() : kFirstSlowNodeBackoff;

@@ -11,8 +11,9 @@
 
 namespace twinstore {
 
-// Finds the nodes whose heartbeat round trips stay far above those of the other nodes in their site, whether
-// the network or the event loop delays them. A slow link and a uniform overload delay all nodes alike.
+// Finds the nodes whose round trips stay far above those of the other nodes in their site, whether the
+// network, the event loop or a lack of CPU time delays them. A slow link and a uniform overload delay all
+// nodes alike.
 class SlowNodeDetector {
  public:
   // Sets `view.slow_nodes` and `view.slow_nodes_on_commit_path`. Call at least once per heartbeat interval.

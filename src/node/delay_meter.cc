@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "admission/backlog_monitor.h"
+#include "common/moving_average.h"
+
 namespace twinstore {
 namespace {
 
@@ -45,6 +48,11 @@ void DelayMeter::fill_report(wire::NodeReport& report) {
   delays.set_timely_commit_count(timely_counts_.get_sum());
   delays.set_late_commit_count(late_counts_.get_sum());
   delays.set_is_refusing_counters(load_.get_own_load().is_refusing_counters());
+  const LoopLoad loop = context_.runtime.get_load();
+  update_average(cpu_wait_seconds_,
+                 loop.busy_fraction > kBusyLoopFraction ? 0 : divide_durations(loop.queueing_delay, 1s),
+                 now - std::exchange(report_time_, now), kFastTimeConstant);
+  delays.set_cpu_wait_us(static_cast<uint32_t>(cpu_wait_seconds_ * 1e6));
 
   Duration site_backlog{};
   Duration link_backlog{};

@@ -39,6 +39,8 @@ class DelayMeter {
   std::map<uint64_t, Time> commit_start_times_;
   RecentWindow<uint32_t> timely_counts_{kDelayWindow};
   RecentWindow<uint32_t> late_counts_{kDelayWindow};
+  double cpu_wait_seconds_ = 0;
+  Time report_time_ = context_.runtime.now();
   // Oldest first.
   std::map<NodeId, std::deque<SendSample>> send_samples_;
 };
