@@ -15,8 +15,12 @@ class MemoryBudget {
   // A reservation up to this size always succeeds. Admission control bounds the number of such requests.
   static constexpr size_t kSmallBytes = size_t{64} << 10;
 
-  // A larger reservation may fill only half of the budget, which leaves the rest to photos.
+  // A counter's larger reservation leaves a quarter of the budget to photos.
   static constexpr size_t kLargeBytes = size_t{8} << 20;
+
+  // For memory that no request waits for, and that its holder can give up. It may fill a quarter of the
+  // budget.
+  static constexpr WorkClass kEvictableClass = WorkClass::kScrub;
 
   // One request's part of the budget, returned on destruction. It may outlive the budget.
   class Reservation {
@@ -26,7 +30,7 @@ class MemoryBudget {
     Reservation& operator=(Reservation other) noexcept {
       std::swap(used_bytes_, other.used_bytes_);
       std::swap(limit_bytes_, other.limit_bytes_);
-      std::swap(is_background_, other.is_background_);
+      std::swap(work_class_, other.work_class_);
       std::swap(bytes_, other.bytes_);
       return *this;
     }
@@ -34,8 +38,7 @@ class MemoryBudget {
 
     // Fails with kResourceExhausted, and keeps its size, if growing to `bytes` would exceed the limit.
     Result<> try_resize(size_t bytes) {
-      const size_t limit = bytes > kLargeBytes || is_background_ ? limit_bytes_ / 2 : limit_bytes_;
-      if (bytes > std::max(bytes_, kSmallBytes) && *used_bytes_ - bytes_ + bytes > limit)
+      if (bytes > std::max(bytes_, kSmallBytes) && *used_bytes_ - bytes_ + bytes > get_limit(bytes))
         return tl::unexpected(make_refusal());
       resize(bytes);
       return {};
@@ -46,12 +49,22 @@ class MemoryBudget {
       if (used_bytes_) *used_bytes_ += bytes - std::exchange(bytes_, bytes);
     }
 
+    [[nodiscard]] size_t get_bytes() const { return bytes_; }
+
    private:
     friend class MemoryBudget;
 
+    // On the use by all reservations. Each priority has room that the lower ones cannot take.
+    [[nodiscard]] size_t get_limit(size_t bytes) const {
+      if (work_class_ == WorkClass::kCounter)
+        return bytes > kLargeBytes ? limit_bytes_ / 4 * 3 : limit_bytes_;
+      if (work_class_ == WorkClass::kBatch) return limit_bytes_ / 16 * 9;
+      return limit_bytes_ / (work_class_ == WorkClass::kReport ? 2 : 4);
+    }
+
     std::shared_ptr<size_t> used_bytes_;
     size_t limit_bytes_ = 0;
-    bool is_background_ = false;
+    WorkClass work_class_ = WorkClass::kCounter;
     size_t bytes_ = 0;
   };
 
@@ -63,12 +76,12 @@ class MemoryBudget {
             kRetryDelayMs};
   }
 
-  // The reservation is empty. Classes below counters may fill only half of the budget.
+  // The reservation is empty.
   [[nodiscard]] Reservation make_reservation(WorkClass work_class) const {
     Reservation reservation;
     reservation.used_bytes_ = used_bytes_;
     reservation.limit_bytes_ = limit_bytes_;
-    reservation.is_background_ = work_class != WorkClass::kCounter;
+    reservation.work_class_ = work_class;
     return reservation;
   }
 

@@ -1,6 +1,7 @@
 #include "common/request_trace.h"
 
 #include <absl/strings/ascii.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <charconv>
@@ -27,6 +28,10 @@ std::optional<RequestId> RequestId::parse(std::string_view text) {
   if (node_error != std::errc() || separator == text.end() || *separator != '-') return std::nullopt;
   const auto [end, error] = std::from_chars(separator + 1, text.end(), id.micros, 16);
   return error == std::errc() && end == text.end() ? std::optional(id) : std::nullopt;
+}
+
+uint32_t hash_office(const RequestTrace* trace) {
+  return trace == nullptr ? 0 : XXH32(trace->office.data(), trace->office.size(), 0);
 }
 
 std::string encode_actor(std::string_view actor) {

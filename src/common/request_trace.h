@@ -54,6 +54,9 @@ struct RequestTrace {
   VolumeId last_voting_volume = 0;
 };
 
+// Identifies the office of `trace` to other nodes. It is 0 if `trace` is null.
+uint32_t hash_office(const RequestTrace* trace);
+
 // The value of the header Twinstore-Actor is percent-encoded UTF-8.
 inline constexpr std::string_view kActorHeader = "twinstore-actor";
 inline constexpr size_t kMaxActorBytes = 64;

@@ -10,6 +10,7 @@ using Request = wire::OwnerScanRequest;
 
 constexpr int kSlicePartCount = 16;
 // Coordinators limit their scans, so only repeated requests can queue this many. New scans are then refused.
+// As many again are reserved for counters.
 constexpr size_t kMaxQueuedRoundCount = 256;
 
 // Of counters' scans of several volumes, on one disk: about one scan of a large keyspace. More would delay
@@ -35,7 +36,7 @@ void OwnerScanServer::handle_request(NodeId sender, wire::OwnerScanRequest reque
   if (!round->request.is_background()) {
     while (round->started_count < round->part_count) start_next_part(round);
   } else if (round->request.kind() == Request::KIND_PIN &&
-             background_rounds_.size() >= kMaxQueuedRoundCount) {
+             background_rounds_.size() >= (round->request.is_for_counter() ? 2 : 1) * kMaxQueuedRoundCount) {
     round->reply.set_is_busy(true);
     send_reply(*round);
   } else if (round->part_count > 0) {
@@ -81,7 +82,7 @@ void OwnerScanServer::start_step(const RoundPointer& round, VolumeId volume) {
   };
   if (request.kind() == Request::KIND_CLOSE)
     return owner->snapshots.close(request.snapshot_id(), request.instance(), finish_step);
-  if (!owner->snapshots.can_open(request.snapshot_id(), request.is_background())) {
+  if (!owner->snapshots.can_open(request.snapshot_id(), !request.is_for_counter())) {
     round->reply.set_is_busy(true);
     return finish_part(*round);
   }

@@ -23,7 +23,8 @@ Timestamp find_min_snapshot_version(const wire::ClusterSettings& settings) {
 
 }  // namespace
 
-OwnerSnapshotOpener::OwnerSnapshotOpener(const NodeContext& context, SnapshotId id, const ScanPlan& plan)
+OwnerSnapshotOpener::OwnerSnapshotOpener(const NodeContext& context, SnapshotId id, const ScanPlan& plan,
+                                         WorkClass priority)
     : context_(context),
       volumes_(plan.volumes),
       durable_timestamp_(find_min_snapshot_version(context.map.get_settings())) {
@@ -32,6 +33,7 @@ OwnerSnapshotOpener::OwnerSnapshotOpener(const NodeContext& context, SnapshotId 
   header_.set_start_key(plan.start_key);
   header_.set_end_key(plan.end_key);
   header_.set_is_background(true);
+  header_.set_is_for_counter(priority == WorkClass::kCounter);
   start_round();
 }
 

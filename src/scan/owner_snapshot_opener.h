@@ -12,7 +12,7 @@ namespace twinstore {
 // closes it at the highest timestamp that they report.
 class OwnerSnapshotOpener {
  public:
-  OwnerSnapshotOpener(const NodeContext& context, SnapshotId id, const ScanPlan& plan);
+  OwnerSnapshotOpener(const NodeContext& context, SnapshotId id, const ScanPlan& plan, WorkClass priority);
 
   void handle_reply(const wire::OwnerScanReply& reply);
   void tick();

@@ -5,6 +5,7 @@
 
 #include "cluster/timestamp_samples.h"
 #include "common/check.h"
+#include "common/request_trace.h"
 #include "replication/write_set.h"
 #include "scan/aggregate_cursor.h"
 #include "scan/owner_scan_round.h"
@@ -13,6 +14,7 @@
 namespace twinstore {
 namespace {
 
+// For each priority: the scans of several volumes, and all scans.
 constexpr size_t kMaxCursorCount = 32;
 constexpr size_t kMaxScanCount = 1024;
 // First pages of several volumes that this node reads at once. More would only share the owners' time, until
@@ -58,7 +60,7 @@ void ScanCoordinator::scan(RequestContext request, const v1::ScanRequest& body,
   }
   auto entry = plan->position && !plan->is_aggregate ? find_idle_scan(*plan) : scans_.end();
   if (entry == scans_.end()) {
-    if (!make_room(plan->volumes.size() > 1))
+    if (!make_room(plan->volumes.size() > 1, request.priority))
       return done(make_scan_busy_error("this node has too many scans in progress"));
     entry = scans_.try_emplace(++next_id_).first;
   }
@@ -139,13 +141,14 @@ ScanCoordinator::ScanMap::iterator ScanCoordinator::find_idle_scan(const ScanPla
   });
 }
 
-bool ScanCoordinator::make_room(bool is_wide) {
-  const auto wide_count =
-      std::ranges::count_if(scans_, [](const auto& entry) { return entry.second.plan.volumes.size() > 1; });
-  if (is_wide ? std::cmp_less(wide_count, kMaxCursorCount) : scans_.size() < kMaxScanCount) return true;
-  const auto idle = std::ranges::find_if(scans_, [&](const auto& entry) {
-    return !entry.second.done && (!is_wide || entry.second.plan.volumes.size() > 1);
-  });
+bool ScanCoordinator::make_room(bool is_wide, WorkClass priority) {
+  const auto competes = [&](const ScanMap::value_type& entry) {
+    return entry.second.request.priority == priority && (!is_wide || entry.second.plan.volumes.size() > 1);
+  };
+  if (std::cmp_less(std::ranges::count_if(scans_, competes), is_wide ? kMaxCursorCount : kMaxScanCount))
+    return true;
+  const auto idle =
+      std::ranges::find_if(scans_, [&](const auto& entry) { return !entry.second.done && competes(entry); });
   if (idle == scans_.end()) return false;
   scans_.erase(idle);
   return true;
@@ -211,10 +214,12 @@ void ScanCoordinator::open_snapshot(uint32_t id, Scan& scan, bool is_on_owners) 
   scan.is_snapshot_new = true;
   scan.snapshot_start_time = context_.runtime.now();
   if (!is_on_owners) {
-    scan.opener = std::make_unique<SnapshotOpener>(context_, snapshot, scan.plan.volumes,
-                                                   scan.request.priority, scan.plan.partition_count != 0);
+    scan.opener =
+        std::make_unique<SnapshotOpener>(context_, snapshot, scan.plan.volumes, scan.request.priority,
+                                         scan.plan.partition_count != 0, hash_office(scan.request.trace));
   } else if (needs_two_rounds(scan.plan)) {
-    scan.owner_opener = std::make_unique<OwnerSnapshotOpener>(context_, snapshot, scan.plan);
+    scan.owner_opener =
+        std::make_unique<OwnerSnapshotOpener>(context_, snapshot, scan.plan, scan.request.priority);
   } else {
     start_cursor(id, scan);
   }

@@ -88,7 +88,7 @@ class ScanCoordinator {
                      const Completion<v1::ScanResponse>& done);
   ScanMap::iterator find_idle_scan(const ScanPlan& plan);
   // Evicts an idle cursor if needed. A wide scan reads more than one volume.
-  bool make_room(bool is_wide);
+  bool make_room(bool is_wide, WorkClass priority);
   [[nodiscard]] bool can_log_snapshot(const ScanPlan& plan) const;
   // Whether pages after the first need a replicated snapshot, and the volumes can log one.
   [[nodiscard]] bool is_long(const Scan& scan) const;

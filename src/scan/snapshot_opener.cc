@@ -3,12 +3,12 @@
 namespace twinstore {
 
 SnapshotOpener::SnapshotOpener(const NodeContext& context, SnapshotId id, std::vector<VolumeId> volumes,
-                               WorkClass priority, bool is_partitioned)
-    : context_(context),
-      id_(id),
-      volumes_(std::move(volumes)),
-      priority_(priority),
-      is_partitioned_(is_partitioned) {
+                               WorkClass priority, bool is_partitioned, uint32_t office_hash)
+    : context_(context), volumes_(std::move(volumes)) {
+  header_.set_snapshot_id(id);
+  header_.set_priority(static_cast<uint32_t>(priority));
+  header_.set_is_partitioned(is_partitioned);
+  header_.set_office_hash(office_hash);
   start_round();
 }
 
@@ -18,11 +18,9 @@ void SnapshotOpener::start_round() {
 
 void SnapshotOpener::send_step(VolumeId volume, OwnerCall& call) {
   wire::PeerMessage message;
-  message.mutable_snapshot_step()->set_volume(volume);
-  message.mutable_snapshot_step()->set_snapshot_id(id_);
-  message.mutable_snapshot_step()->set_timestamp(timestamp_);
-  message.mutable_snapshot_step()->set_priority(static_cast<uint32_t>(priority_));
-  message.mutable_snapshot_step()->set_is_partitioned(is_partitioned_);
+  wire::SnapshotStep& step = *message.mutable_snapshot_step() = header_;
+  step.set_volume(volume);
+  step.set_timestamp(timestamp_);
   call.send(context_, volume, std::move(message));
 }
 

@@ -12,7 +12,7 @@ namespace twinstore {
 class SnapshotOpener {
  public:
   SnapshotOpener(const NodeContext& context, SnapshotId id, std::vector<VolumeId> volumes, WorkClass priority,
-                 bool is_partitioned = false);
+                 bool is_partitioned = false, uint32_t office_hash = 0);
 
   void handle_reply(const wire::SnapshotStepReply& reply);
   void tick();
@@ -26,10 +26,9 @@ class SnapshotOpener {
   void send_step(VolumeId volume, OwnerCall& call);
 
   const NodeContext& context_;
-  const SnapshotId id_;
   const std::vector<VolumeId> volumes_;
-  const WorkClass priority_;
-  const bool is_partitioned_;
+  // The fields that all steps share.
+  wire::SnapshotStep header_;
   // 0 in the first round.
   Timestamp timestamp_ = 0;
   Timestamp max_timestamp_ = 0;

@@ -1,7 +1,5 @@
 #include "transaction/read_coordinator.h"
 
-#include <xxhash.h>
-
 #include "common/keys.h"
 #include "common/request_trace.h"
 #include "transaction/record_cell.h"
@@ -31,8 +29,7 @@ void update_conflicts(wire::StoredOutcome& outcome, v1::GetResponse& current) {
 void ReadCoordinator::get(RequestContext request, v1::GetRequest keys, Completion<v1::GetResponse> done) {
   if (keys.keys().empty()) return done(v1::GetResponse());
   PendingRead read{.request = request};
-  if (request.trace != nullptr)
-    read.office_hash = XXH32(request.trace->office.data(), request.trace->office.size(), 0);
+  read.office_hash = hash_office(request.trace);
   for (std::string& key : *keys.mutable_keys()) {
     add_to_part(read, context_.map.find_key_volume(key), read.response.records_size()).may_use_copy =
         keys.nearest_copy();

@@ -193,6 +193,37 @@ TEST_F(SlowOwnerScanTest, ScansBeyondTheReadBacklogAreRefusedAtOnce) {
       [&](auto done) { client.scan(request, {.timeout = 20s}, std::move(done)); }));
 }
 
+// IS5. The parameter is the batch scans' prefix: several volumes fill the coordinator, and one fills its
+// owner.
+class BatchScanFloodTest : public ScenarioTest, public testing::WithParamInterface<std::string> {};
+
+TEST_P(BatchScanFloodTest, LeavesRoomForACounterScanOfSeveralVolumes) {
+  start_cluster({.copies_per_site = 1,
+                 .keyspaces = {{"north", kNorth, 2}, {"south", kSouth, 1}, {"state", std::nullopt, 1}},
+                 .control = {.admission = AdmissionLaw::kOff},
+                 .scrub_interval = 2400h,
+                 .disk = {.background_read_delay = 4s}});
+  ASSERT_TRUE(put_text("old", "north/{tag}/x"));
+  Client& client = get_cluster().add_client(kNorth, {1}, {.route_to_owners = false, .max_retry_tokens = 0});
+  v1::ScanRequest request;
+  request.set_prefix(GetParam());
+  request.set_single_page(true);
+  const auto busy_count = std::make_shared<int>(0);
+  for (int index = 0; index < 100; ++index) {
+    client.scan(request, {.priority = WorkClass::kBatch, .timeout = 20s},
+                [=](const Result<v1::ScanResponse>& page) { *busy_count += page ? 0 : 1; });
+  }
+  run_for(1s);
+  ASSERT_GT(*busy_count, 0);
+  request.set_prefix("north/");
+  EXPECT_TRUE(get_scenario().wait_for_call<v1::ScanResponse>(
+      [&](auto done) { client.scan(request, {.timeout = 20s}, std::move(done)); }));
+  run_for(20s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Prefixes, BatchScanFloodTest, testing::Values("north/{tag}/", "north/"),
+                         [](const auto& test) { return test.index == 0 ? "Tagged" : "Untagged"; });
+
 TEST_F(SlowOwnerScanTest, CounterScanOfSeveralVolumesPassesBatchReadsWithAFewOnEachDisk) {
   constexpr Duration kBatchReadDelay = 500ms;
   start_cluster({.keyspaces = {{"north", kNorth, 12}, {"south", kSouth, 48}},

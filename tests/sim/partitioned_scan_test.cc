@@ -15,33 +15,34 @@ class PartitionedScanTest : public ScenarioTest {
   }
 
   // A batch scan of several pages has a replicated snapshot.
-  Result<v1::ScanResponse> scan_page(const std::string& page_token, uint32_t partition_count = 0) {
+  Result<v1::ScanResponse> scan_page(const std::string& page_token, uint32_t partition_count = 0,
+                                     WorkClass priority = WorkClass::kBatch) {
     v1::ScanRequest request;
     request.set_limit(1);
     request.set_page_token(page_token);
     request.set_partition_count(partition_count);
     return get_scenario().wait_for_call<v1::ScanResponse>([&](auto done) {
-      get_cluster().add_client(kSouth).scan(request, {.priority = WorkClass::kBatch, .timeout = 10s},
-                                            std::move(done));
+      get_cluster().add_client(kSouth).scan(request, {.priority = priority, .timeout = 10s}, std::move(done));
     });
   }
 
   // Sends one attempt, which the client has no time to repeat.
-  bool open_snapshot(const std::string& prefix, WorkClass priority) {
+  bool open_snapshot(const std::string& prefix, WorkClass priority, Client* client = nullptr) {
+    if (client == nullptr) client = &get_cluster().add_client(kSouth);
     v1::ScanRequest request;
     request.set_prefix(prefix);
     request.set_partition_count(1);
     return get_scenario()
         .wait_for_call<v1::ScanResponse>([&](auto done) {
-          get_cluster().add_client(kSouth).scan(request, {.priority = priority, .timeout = 900ms},
-                                                std::move(done));
+          client->scan(request, {.priority = priority, .timeout = 900ms}, std::move(done));
         })
         .has_value();
   }
 
-  int fill_snapshot_slots(const std::string& prefix, WorkClass priority) {
+  // Without `client`, each snapshot is another office's.
+  int fill_snapshot_slots(const std::string& prefix, WorkClass priority, Client* client = nullptr) {
     int count = 0;
-    while (count < 200 && open_snapshot(prefix, priority)) ++count;
+    while (count < 200 && open_snapshot(prefix, priority, client)) ++count;
     return count;
   }
 
@@ -150,6 +151,26 @@ TEST_F(SnapshotLimitTest, UnreadPartitionsOfReportsBlockOnlyFurtherOnes) {
   for (const char* key : {"north/a", "north/b"}) ASSERT_TRUE(put_text("old", key));
   ASSERT_EQ(fill_snapshot_slots("north/", WorkClass::kReport), 96);
   EXPECT_TRUE(scan_page(""));
+  EXPECT_TRUE(open_snapshot("north/", WorkClass::kBatch));
+  run_for(70s);
+}
+
+// IS6
+TEST_F(SnapshotLimitTest, SnapshotsOfOneOfficeUseOnlyItsShare) {
+  ASSERT_EQ(fill_snapshot_slots("north/", WorkClass::kCounter, &get_cluster().add_client(kSouth)), 128);
+  EXPECT_TRUE(open_snapshot("north/", WorkClass::kReport));
+  EXPECT_GE(fill_snapshot_slots("north/", WorkClass::kCounter, &get_cluster().add_client(kSouth)), 60);
+  run_for(70s);
+}
+
+// IS6
+TEST_F(SnapshotLimitTest, ReportsThatAreBeingReadBlockNoBatchScan) {
+  for (const char* key : {"north/a", "north/b"}) ASSERT_TRUE(put_text("old", key));
+  for (int index = 0; index < 96; ++index) {
+    const auto opened = scan_page("", 1, WorkClass::kReport);
+    ASSERT_TRUE(scan_page(opened.value().partition_tokens(0), 0, WorkClass::kReport));
+  }
+  ASSERT_FALSE(open_snapshot("north/", WorkClass::kReport));
   EXPECT_TRUE(open_snapshot("north/", WorkClass::kBatch));
   run_for(70s);
 }

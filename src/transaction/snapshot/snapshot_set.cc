@@ -14,6 +14,8 @@ constexpr size_t kMaxSnapshotCount = 128;
 constexpr size_t kCounterReserveCount = 32;
 // An evictable snapshot is dropped once this many are newer.
 constexpr size_t kEvictionThreshold = 64;
+// Of all offices and priorities. Each lower priority leaves kCounterReserveCount more of them free.
+constexpr size_t kMaxTotalCount = 4 * kMaxSnapshotCount;
 // Above what is_full() admits. It bounds a copy that replays many pins at once.
 constexpr size_t kMaxPinnedCount = 5 * kMaxSnapshotCount;
 
@@ -33,7 +35,8 @@ void SnapshotSet::pin(const wire::SnapshotStep& step, Timestamp max_timestamp, c
                     .capture_index = cells.get_entry_index(),
                     .first_later_index = cells.get_entry_index(),
                     .pin_timestamp = max_timestamp,
-                    .priority = static_cast<WorkClass>(step.priority())};
+                    .priority = static_cast<WorkClass>(step.priority()),
+                    .office_hash = step.office_hash()};
 }
 
 void SnapshotSet::add_snapshot(SnapshotId id, Snapshot snapshot) {
@@ -107,17 +110,20 @@ bool SnapshotSet::has_unclosed_snapshot() const {
 
 bool SnapshotSet::is_full(const wire::SnapshotStep& pin) const {
   const auto priority = static_cast<WorkClass>(pin.priority());
-  size_t count = 0;
+  if (snapshots_.size() + (pin.priority() * kCounterReserveCount) >= kMaxTotalCount) return true;
+  std::map<uint32_t, size_t> office_counts;
   size_t counter_count = 0;
   for (const auto& [id, snapshot] : snapshots_) {
-    // Unread partitions may be abandoned. They limit only further partitions, and a report's only reports'.
-    const bool is_limiting = snapshot.use == SnapshotUse::kActive ||
-                             (snapshot.use == SnapshotUse::kUnread && pin.is_partitioned() &&
-                              (snapshot.priority != WorkClass::kReport || priority == WorkClass::kReport));
-    if (!is_limiting) continue;
-    ++count;
+    // Unread partitions may be abandoned, and limit only further partitions.
+    const bool is_in_use = snapshot.use == SnapshotUse::kActive ||
+                           (snapshot.use == SnapshotUse::kUnread && pin.is_partitioned());
+    if (!is_in_use || (snapshot.priority == WorkClass::kReport && priority < WorkClass::kReport)) continue;
+    ++office_counts[snapshot.office_hash];
     if (snapshot.priority == WorkClass::kCounter) ++counter_count;
   }
+  const size_t share = office_counts[pin.office_hash()] + 1;
+  size_t count = 0;
+  for (const auto& [office_hash, office_count] : office_counts) count += std::min(office_count, share);
   if (priority != WorkClass::kCounter) return count + kCounterReserveCount >= kMaxSnapshotCount;
   return count >= kMaxSnapshotCount && counter_count >= kCounterReserveCount;
 }

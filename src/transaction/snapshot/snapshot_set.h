@@ -37,6 +37,8 @@ class SnapshotSet {
     std::vector<std::pair<std::shared_ptr<const std::string>, Timestamp>> commits;
     bool has_initial_lease = false;
     WorkClass priority = WorkClass::kCounter;
+    // 0 in a copy that has received the snapshot from another.
+    uint32_t office_hash = 0;
     SnapshotUse use = SnapshotUse::kActive;
   };
   // Null if this copy does not have it.
@@ -45,6 +47,7 @@ class SnapshotSet {
   // For a closed snapshot from another copy.
   void add_snapshot(SnapshotId id, Snapshot snapshot);
   [[nodiscard]] bool has_unclosed_snapshot() const;
+  // Reports' snapshots limit only reports, and one office's limit another only up to its own number.
   [[nodiscard]] bool is_full(const wire::SnapshotStep& pin) const;
   // It grows whenever a snapshot is added, closed or removed, or changes its use.
   [[nodiscard]] uint64_t get_revision() const { return revision_; }
