@@ -1,13 +1,17 @@
 # F26: the repair of last copies overloads a site without spare CPUs
 
-Open. Model-written, from [one run on separate machines](../measurements/where-the-time-goes.md#5786da36).
+Model-written. Found in [one run on separate machines](../measurements/where-the-time-goes.md#5786da36).
 
-**Symptom:** South served 2,000 tx/s and 20,000 readers' lookups a second alone, without one node, and then lost the 6 nodes of a disk group. The other 17 rebuilt 57 GB in about 70 s.
-Meanwhile 240 of 130,000 transactions and 94,180 of 1.3 million lookups failed. Afterwards the same 17 nodes carried the load without a failure. The histories had no anomaly.
+**Symptom.** South served 2,000 tx/s and 20,000 readers' lookups a second alone, and lost the 6 nodes of a disk group. While the other 17 rebuilt 57 GB, 240 of 130,000 transactions and 7% of the lookups failed.
+Afterwards the same nodes carried the load without a failure.
 
-**Cause:** 2,137 volumes had one copy, and their repair [does not yield](../decisions/resync-pacing.md) to counters. The event loops were 86% awake without it and 91% with it, of which the wait for a core rose from 19 to 29 points.
-Admission control then refused readers' lookups first, as it should. Why the transactions failed was not traced.
+**Cause.** The repair of a last copy never yielded. Other repairs yielded only down to one fetch at a time, and only once a loop was 90% busy by CPU time. The loops were 62% busy and 29% queued for a core, so that never applied.
+Lookups were limited only after counters had been refused.
 
-The checker reported service gaps of 20 to 46 s. A failed write starts a gap that lasts until its generator next commits to that volume, and each of eight generators writes some volumes only a few times a minute. The failures do not show an outage: 99.8% of the transactions committed.
+**Fix.** [One order for all that yields](../decisions/repair-yielding.md), by the rise of the counters' latency while they lack CPU time.
 
-**Not fixed:** a slower repair keeps the only copy of half of the records at risk for longer. More cores would help both. It was not reproduced in the simulator, which models only the event loop's CPU.
+**Cost.** A repair on full CPUs took up to 2.1 times as long in the simulator. More lookups fail than before where shedding them suffices.
+
+**Remains.** A site that cannot carry its load even without the repair still refuses counters. The seconds of the failover itself can also fail some when the CPUs are nearly full.
+
+**Tests.** `RepairPriorityTest` and `FetchShareTest`. The simulator now charges CPU time for exports and ingestions.
