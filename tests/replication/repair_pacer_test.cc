@@ -25,8 +25,10 @@ struct LinkOptions {
   Duration mean_pause{};
   // Added to each round trip in proportion to the link's recent utilization, as by tunnels on busy CPUs.
   Duration full_load_delay{};
-  // Added to the round trips of the first node for 9 tenths of each second, as by a hypervisor.
+  // Added to the round trips of the first `starved_count` nodes for 9 tenths of each second, as by a
+  // hypervisor.
   Duration starvation_delay{};
+  uint32_t starved_count = 1;
   ControlOptions control;
   // Data beyond this much of the queue waits at its senders, so heartbeats overtake it.
   Duration buffer = Duration::max();
@@ -101,7 +103,7 @@ class SimulatedLink {
   [[nodiscard]] Duration get_queue() const { return std::max(0ns, idle_time_ - runtime_.now()); }
 
   [[nodiscard]] Duration get_path_delay(NodeId node) const {
-    const bool is_starved = node == 1 && runtime_.now() % 1s >= 100ms;
+    const bool is_starved = node <= options.starved_count && runtime_.now() % 1s >= 100ms;
     return options.round_trip_time + (is_starved ? options.starvation_delay : 0ns) +
            std::chrono::ceil<Duration>(options.full_load_delay * utilization_);
   }
@@ -213,6 +215,13 @@ TEST(RepairPacer, StarvedSourceKeepsAShare) {
   const auto steady = link.measure(10s);
   EXPECT_GT(steady.utilization, 0.9);
   EXPECT_GT(steady.fairness, 0.25);
+}
+
+TEST(RepairPacer, RareShortRoundTripsAreNotTheBaseDelay) {
+  SimulatedLink link(
+      {.bytes_per_second = 50e6, .node_count = 6, .starvation_delay = 7ms, .starved_count = 6});
+  link.measure(3s);
+  EXPECT_GT(link.measure(10s).utilization, 0.9);
 }
 
 TEST(RepairPacer, LongerRouteIsNotLoad) {

@@ -47,6 +47,9 @@ constexpr Duration kMaxTrustedBaseDelay = 75ms;
 // The base delay rises by more than this factor only if no round trip was shorter for one to two periods.
 constexpr double kMaxBaseDelayRise = 1.5;
 constexpr Duration kLongPeriod = 500ms;
+// On a noisy path the minimum is an outlier. The base delay is then what probes typically find, if that is at
+// most this much more.
+constexpr Duration kMaxBaseDelaySpread = 10ms;
 
 Duration scale_duration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
@@ -97,7 +100,7 @@ void CongestionWindow::finish_round(Time now) {
   } else if (--probe_round_count_ == 1) {
     probe_factor_ = 1;
   } else if (probe_round_count_ == 0) {
-    probe_minimum_.previous = Duration::max();
+    finish_probe();
   }
   if (now >= long_period_end_) {
     long_period_end_ = now + kLongPeriod;
@@ -129,6 +132,15 @@ void CongestionWindow::start_probe() {
   probe_minimum_.start_period();
 }
 
+void CongestionWindow::finish_probe() {
+  probe_minimum_.previous = Duration::max();
+  std::shift_right(probe_results_.begin(), probe_results_.end(), 1);
+  probe_results_[0] = probe_minimum_.current;
+  auto results = probe_results_;
+  std::ranges::sort(results);
+  typical_probe_result_ = results[results.size() / 2];
+}
+
 void CongestionWindow::set_bytes(double bytes) {
   const double min_rate = std::max(conditions_.min_rate, kMinMeanRateShare * conditions_.mean_rate);
   const double min_bytes =
@@ -153,7 +165,9 @@ Duration CongestionWindow::get_recent_round_trip() const {
 
 Duration CongestionWindow::get_base_delay() const {
   if (!ack_time_) return kInitialRoundTrip;
-  return std::min(probe_minimum_.get(), scale_duration(long_minimum_.get(), kMaxBaseDelayRise));
+  const Duration minimum =
+      std::min(probe_minimum_.get(), scale_duration(long_minimum_.get(), kMaxBaseDelayRise));
+  return std::clamp(typical_probe_result_, minimum, minimum + kMaxBaseDelaySpread);
 }
 
 Duration CongestionWindow::get_delay_limit() const {

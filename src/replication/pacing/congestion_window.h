@@ -91,6 +91,7 @@ class CongestionWindow {
   [[nodiscard]] Duration get_probe_interval() const;
   [[nodiscard]] bool is_probe_due(Duration cluster_time) const;
   void start_probe();
+  void finish_probe();
 
   const Options options_;
   double bytes_;
@@ -111,6 +112,9 @@ class CongestionWindow {
 
   // Each probe starts a period, and discards the previous one when it ends.
   PeriodMinimum probe_minimum_;
+  // The shortest round trips of the last few probes, the latest first, and their median.
+  std::array<Duration, 5> probe_results_{};
+  Duration typical_probe_result_{};
   // The rounds that remain of the probe.
   int probe_round_count_ = 0;
   double probe_factor_ = 1;
