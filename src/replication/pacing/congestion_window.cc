@@ -19,6 +19,7 @@ constexpr double kMinMeanRateShare = 0.5;
 constexpr double kSampleWeight = 1.0 / 8;
 
 // Between these numbers of rounds of growth, each multiplies the gain by kAcceleration.
+// The higher one is a slow start: an idle window begins there, and only a queue ends it.
 constexpr int kSteadyRoundCount = 3;
 constexpr int kMaxGrowthRoundCount = 30;
 constexpr double kAcceleration = 1.25;
@@ -58,7 +59,9 @@ Duration scale_duration(Duration duration, double factor) {
 }  // namespace
 
 void CongestionWindow::start_sending(Time now) {
-  if (!is_limited_ && ack_time_ < now - kIdleTimeout) bytes_ = options_.initial_bytes;
+  if (is_limited_ || ack_time_ >= now - kIdleTimeout) return;
+  bytes_ = options_.initial_bytes;
+  growth_round_count_ = kMaxGrowthRoundCount;
 }
 
 void CongestionWindow::handle_ack(const Acknowledgement& ack, Time now) {
@@ -89,7 +92,9 @@ void CongestionWindow::finish_round(Time now) {
   const Round& current = rounds_[0];
   jitter_.add_sample(current.min_round_trip);
   const Duration limit = get_delay_limit();
-  if (current.min_round_trip > (get_base_delay() + limit) / 2) {
+  const bool is_slow_start = growth_round_count_ == kMaxGrowthRoundCount;
+  if (is_slow_start ? get_recent_round_trip() > limit
+                    : current.min_round_trip > (get_base_delay() + limit) / 2) {
     growth_round_count_ = 0;
   } else if (is_limited_ && probe_round_count_ == 0) {
     growth_round_count_ = std::min(growth_round_count_ + 1, kMaxGrowthRoundCount);
