@@ -27,6 +27,8 @@ struct DiskOptions {
   double trim_probability = 0;
   // That a trim removes every entry that it may, and not a random number of them.
   double full_trim_probability = 0.7;
+  // That the fingerprints of a chunk select a wrong cell of the base.
+  double collision_probability = 0.02;
   double cache_miss_probability = 0.1;
   // Of a log read that stops early.
   double short_read_probability = 0;

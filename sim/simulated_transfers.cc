@@ -11,8 +11,6 @@ namespace {
 
 // Of a chunk that makes the buffered ones durable.
 constexpr double kIngestionProbability = 0.4;
-// Of a chunk whose fingerprints select a wrong cell of the base.
-constexpr double kCollisionProbability = 0.02;
 
 ExportedCells create_chunk(const Cells& cells, const CellExport& request) {
   // Compression would only slow the simulation.
@@ -110,7 +108,8 @@ IngestResult SimulatedStore::add_chunk(CellSpace space, Ingestion& ingestion, st
   if (!reader) return reject_chunk();
   std::optional<Cells> base_cells =
       read_base_cells(visible_cells_.get_cells({space.volume, space.generation - 1}), *reader);
-  if (!base_cells || (reader->create_matcher().expects_cell() && random_.draw_chance(kCollisionProbability)))
+  if (!base_cells ||
+      (reader->create_matcher().expects_cell() && random_.draw_chance(options_.collision_probability)))
     return {.is_base_different = true};
   if (!ingestion.progress.add_range(reader->get_range())) return reject_chunk();
   if (reader->get_range().start_key == ingestion.progress.get_durable_key()) ingestion.cells.clear();

@@ -39,7 +39,10 @@ class ResynchronizationTest : public ScenarioTest {
   void change_records_without_north() {
     start_cluster({.copies_per_site = 1,
                    .scrub_interval = 24h,
-                   .disk = {.trim_probability = 1, .full_trim_probability = 1, .max_page_bytes = 10'000}});
+                   .disk = {.trim_probability = 1,
+                            .full_trim_probability = 1,
+                            .collision_probability = 0,
+                            .max_page_bytes = 10'000}});
     write_records(kRecordCount);
     run_for(5s);
     stale_disk_ = get_owner();
@@ -106,7 +109,7 @@ TEST_F(ResynchronizationTest, TrimmedLogCostsAFractionOfTheVolume) {
   const auto fetched_bytes = count_fetched_bytes();
   EXPECT_GT(restart_north(), 50);
   EXPECT_TRUE(is_in_sync(stale_disk_));
-  EXPECT_LT(*fetched_bytes, kRecordCount * kValueBytes / 10);
+  EXPECT_LT(*fetched_bytes, kRecordCount * kValueBytes / 15);
 }
 
 TEST_F(ResynchronizationTest, C15CellsThatTheBaseShouldHaveAreFetchedIfItDiffers) {
