@@ -38,7 +38,7 @@ independent model found the second and the third. An existing test of tokens sho
 | Wrong guess | Failure | Fix |
 |---|---|---|
 | If two commits meet under one name, the cell can keep one and mark the other's keys as uncertain. | Reverting the first through its copy in another keyspace also erased those marks, and the second applied again (seed 239). | A cell keeps each commit with its own states. |
-| A restore need only update the cells outside its keyspaces, because it visits the others itself. | It was interrupted between two keyspaces. The next restore saw nothing to change, and the other cell confirmed a reverted write. | All cells of a commit change in one transaction. |
+| A restore need only update the cells outside its keyspaces, because it visits the others itself. | It was interrupted between two keyspaces. The next restore saw nothing to change, and the other cell confirmed a reverted write. | All cells of a commit change in one transaction. They now change [in stages](restore-at-the-limit.md#cells-of-one-commit-in-separate-transactions). |
 | A backup's outcomes are as of its records. | They are from later snapshots. A restore that freed a name in between gave a backup with the record and without the commit, in about 1 of 20 seeds. | A restore publishes `records_version` before it makes outcomes certain. A backup with an earlier snapshot starts again. One snapshot for both would be simpler to explain, but a prefix with a tag reads one volume, and its outcomes are in all. |
 | A commit under `KEYSPACE/` answers a lookup by any key of the keyspace. | An office whose own request had failed got the commit of a central job with the same id. | The lookup prefers a transaction that mutated the key, and refuses if there are two. Failures list their keys for that. |
 

@@ -59,3 +59,38 @@ Deciding by keyspace was rejected: damage in an empty keyspace would then follow
 | A keyspace with a home site has all owners and tasks there, and uses one direction of the link. The keyspaces ran one after another. | The next keyspace of the other site is written meanwhile. They still finish in order. |
 
 Both were found by reading, and are not yet confirmed as the causes on 48 machines.
+
+## Measurements
+
+Labs of four nodes on four CPUs of a machine with a load average of 70 to 200, so CPU seconds of the nodes are more reliable than wall times. "Before" is e47858ed. A row is one run unless it lists several.
+
+| Backup and lab | Programs | Seconds | CPU seconds |
+|---|---|---|---|
+| 255,000 records and 81,000 outcomes of the registry workload, written by e47858ed; 384 volumes | Before | 58; 64 | 109; 111 |
+| | Outcomes by volume | 31 | 70 |
+| | All changes | 34 | 64 |
+| 609 MB of photos and records; 96 volumes; a link of 200 Mb/s, whose limit is 12 s | Before | 38.5; 37.7; 38.1 | 58; 56; 56 |
+| | Outcomes by volume, one pass and smaller batches | 31.9; 31.5; 32.1 | 44; 44; 44 |
+| | And both sites at once | 26.6; 24.2; 26.2 | 43; 42; 44 |
+| The same records; eight nodes; a round trip of 100 ms | Outcomes by volume, and one pass | 227 | 127 |
+| | And smaller batches | 185 | 115 |
+| | And both sites at once | 123 | 101 |
+| Generated outcomes alone; 384 volumes | 195,000 | 34 | 67 |
+| | 780,000 | 123 | 294 |
+
+The second group's records were compared with the backup after every run, and the first group's after one run of "Before" and after "All changes". The generated outcomes were not read back.
+The largest node peaked at 281 MB with 195,000 of them, and at 543 MB with 780,000, when it ran more tasks at once.
+
+A small lab understates the gain for outcomes, since its volumes already shared calls, and one process could load it. An outcome now costs about 0.38 ms of these CPUs, with a flat profile.
+By extrapolation, 300 million need 115,000 CPU seconds: 40 minutes on 48 event loops that did all of it. No run had more than 780,000.
+
+| Cost | Size |
+|---|---|
+| Smaller batches, for 80 MB of 240-byte records in 8 volumes | An import takes 75 CPU s/GB instead of 66, and runs at 18 to 20 MB/s instead of 18 to 22. A restore runs at 13 MB/s instead of 11 to 13. |
+| Counters at 150 tx/s, during a restore of other keys of their keyspace | p99 rose from 32 to 41 ms to 357 and 449 ms; before, to 205 and 477. None was refused or failed, and the histories passed. |
+
+## What stands in the way
+
+- Each outcome is written in two phases and through a commit log, and a commit over two keyspaces in each of their sessions: about three writes for each cell.
+- A batch of photos takes four or more round trips, and admission control runs one at a time on a node once that exceeds 300 ms. With a round trip of 100 ms, the lab above restores 5 MB/s.
+- A snapshot has one partition for each keyspace's outcomes, which one node scans. It read about 75,000 a second from 128 volumes here. These may be the partitions that ended 70 s late on 48 machines; the nodes now log each task's partition and duration.
