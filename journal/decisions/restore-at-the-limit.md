@@ -93,4 +93,4 @@ By extrapolation, 300 million need 115,000 CPU seconds: 40 minutes on 48 event l
 
 - Each outcome is written in two phases and through a commit log, and a commit over two keyspaces in each of their sessions: about three writes for each cell.
 - A batch of photos takes four or more round trips, and admission control runs one at a time on a node once that exceeds 300 ms. With a round trip of 100 ms, the lab above restores 5 MB/s.
-- A snapshot has one partition for each keyspace's outcomes, which one node scans. It read about 75,000 a second from 128 volumes here. These may be the partitions that ended 70 s late on 48 machines; the nodes now log each task's partition and duration.
+- A snapshot has one partition for each keyspace's outcomes, which one node scans. It read about 75,000 a second from 128 volumes here, and 30,000 from 1,365, where each read of 18 outcomes opens all files of its volume. These may be the partitions that ended 70 s late on 48 machines; the nodes now log each task's partition and duration.
