@@ -196,12 +196,12 @@ class SiteRebuildTest : public ResynchronizationTest {
  protected:
   static constexpr uint32_t kVolumeCount = 36;
 
-  void start_rebuild() {
+  void start_rebuild(size_t chunk_bytes = 20'000) {
     start_cluster(
         {.disks_per_node = 4,
          .keyspaces = {{"images", kSouth, kVolumeCount / 2}, {"licences", kSouth, kVolumeCount / 2}},
          .scrub_interval = 24h,
-         .disk = {.trim_probability = 1, .max_page_bytes = 20'000}});
+         .disk = {.trim_probability = 1, .max_page_bytes = chunk_bytes}});
     for (const char* keyspace : {"images", "licences"}) write_records(13'500, keyspace);
     empty_north();
     run_for(10s);
@@ -225,8 +225,8 @@ TEST_F(SiteRebuildTest, FirstCopiesFinishOneAfterAnotherSoThatSecondCopiesOverla
   });
   ASSERT_TRUE(wait_until([&] { return count_first_copies() >= int{kVolumeCount / 3}; }));
   const size_t early_bytes = *link_bytes;
-  fmt::print("{:.1f} s\n", measure_repair() / 1.0s);
-  fmt::print("{} of {} bytes\n", early_bytes, *link_bytes);
+  measure_repair();
+  // With equal shares of each source, 78% of the bytes have crossed by then.
   EXPECT_LT(early_bytes, 0.6 * *link_bytes);
 }
 
@@ -238,7 +238,6 @@ TEST_F(SiteRebuildTest, RaisedPriorityAppliesToFetchesThatAlreadyWait) {
   ASSERT_TRUE(set_priority("licences", v1::REPAIR_PRIORITY_HIGH));
   ASSERT_TRUE(get_scenario().get_world().run_until(
       [&] { return count_first_copies(kHalfCount + 1) >= kHalfCount / 3; }, kRecoveryTimeout));
-  fmt::print("{} images\n", count_first_copies(1, kHalfCount));
   EXPECT_LE(count_first_copies(1, kHalfCount), kHalfCount / 3);
 }
 
@@ -248,9 +247,20 @@ TEST_F(SiteRebuildTest, F28FetchesLeaveASourceThatReadsSlowly) {
   for (const auto& [id, disk] : map.get_disks()) {
     if (disk.node() == get_cluster().list_nodes(kSouth).front()) get_cluster().get_disk(id).delay_export(4s);
   }
-  const Duration duration = measure_repair();
-  fmt::print("{:.1f} s\n", duration / 1.0s);
-  EXPECT_LT(duration, 35s);
+  // It takes 60 s if the source reports only its queue.
+  EXPECT_LT(measure_repair(), 30s);
+}
+
+TEST_F(SiteRebuildTest, F28FetchesLeaveASourceThatHardlySends) {
+  start_rebuild(250'000);
+  // As with a window that has collapsed, the notices that keep the fetches from timing out still arrive.
+  get_network().add_fault({.sources = get_north_nodes(),
+                           .targets = {get_cluster().list_nodes(kSouth).front()},
+                           .is_symmetric = false,
+                           .selector = [](const Message& message) { return message.has_fetch_reply(); },
+                           .extra_latency = 2s});
+  // It takes 44 s if fetches wait for their first source.
+  EXPECT_LT(measure_repair(), 30s);
 }
 
 // The parameters are the copies per site, and whether one node stores ten times as slowly as the others.
