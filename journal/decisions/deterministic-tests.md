@@ -46,6 +46,33 @@ A run on an idle machine has not been measured. The Python labs are now the larg
 | Python tests of the API and monitoring | 4 or 5 labs on 4 cores | 0 of 109 |
 | Regression scripts | 7 labs on 4 cores | 1 of 18: 60 TLS handshakes had to fit in 3 s. A test without a lab has replaced it. |
 
+## Search with delayed threads
+
+`ValueDamageTest.VerifierFindsDamageBehindCaches` failed once in CI at e47858ed. A library in `LD_PRELOAD` made it fail in 1 of 15 runs.
+That library pauses a thread for 0.05 to 100 ms at a random 0.01 to 2% of its mutex operations, and at eight times that share of its file calls. It is not in the repository.
+
+| Tests | Condition | Runs | Failures |
+|---|---|---|---|
+| GoogleTest programs in real time | At the lowest priority, on a saturated machine | 1,420 in memory, 288 on the disk | 0 |
+| The same | Delayed threads | 3,268 | 3, of which one is the failure above |
+| Storage and disk | Stalls of all writes, up to 3 s | 338 | 0 |
+| Storage and disk | ThreadSanitizer | 346 | 1, and no data race |
+| Labs | Mostly two on three CPUs, and over half with delayed threads | About 270 | 4, and those of the last paragraph |
+
+Each cause was an order that the test assumed, and that the product does not promise.
+
+| Test | Assumption | Now |
+|---|---|---|
+| `TransferTest.GarbageOfADiscardedCopy*` | The reclaimer searches within 500 ms. A later search rejects a chunk, which a replica would fetch again. | It waits until the reclaimer has freed later garbage. |
+| `SegmentCompactionTest` | Segments have their normal size. One grows until its successor is ready, here to 5 MB. | The bound allows for the excess of one segment. |
+| `LogRetentionTest.ReleasedRecords*` | The same; all entries were probably in the newest segment. | Another volume writes while the test waits. 11 of 300 runs needed that. |
+| `damaged_log_reforks_split_child.py` | Both volumes split before either is flushed. This cause was inferred from the files' times in passing runs. | Each parent is compared with its own child. It shows the bug on 0.3.0 in 5 of 6 runs; the former script did in 4 of 4. |
+| `damaged_value_costs_one_record.py` | A value in a file of the cells is applied. That file is a link to the log's, so a copy still had the value in memory, and supplied it. | It waits for two checkpoints. 2 of 5 runs failed before, and 0 of 7 after. |
+| `outvoted_copy_answers.py` | The scrub starts within 2.5 s. Found by reading. | It waits for the start. 0.3.0 does not log that, so the script no longer runs there. |
+
+`MemoryLimitTest` and three drills, which reserve four CPUs each, failed whenever two of them shared two CPUs. Alone on three CPUs, they passed all 5 runs.
+`MemoryLimitTest` also failed 4 of 4 runs on one CPU with delayed threads. Its node then refuses clients as suspended, or cannot reach a peer. These tests are unchanged.
+
 ## Not done, and wrong guesses
 
 | Idea | Result |
