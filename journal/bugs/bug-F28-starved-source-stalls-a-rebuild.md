@@ -1,11 +1,14 @@
 # F28: a source that is starved of CPU stalls the end of a rebuild
 
-Open. Model-written, from [one run on separate machines](../measurements/where-the-time-goes.md#5786da36).
+Model-written, from [one run on separate machines](../measurements/where-the-time-goes.md#5786da36).
 
-**Symptom:** the rebuild of an empty site had moved 99% of 110 GB after 134 s, and was unfinished when the observation ended at 208 s. Three sources had data waiting for the link throughout,
-and mostly sent under 1 MB/s, against 50 for the others. A fourth fell to that rate midway. The hypervisor withheld 21 to 41% of these machines, and their round trip across the link was 12 ms instead of 5.
+**Symptom.** The rebuild of an empty site had moved 99% of 110 GB after 134 s, and was unfinished when the observation ended at 208 s. Three sources had data waiting for the link throughout,
+and mostly sent under 1 MB/s, against 50 for the others. The hypervisor withheld 21 to 41% of these machines, and their round trip across the link was 12 ms instead of 5.
 
-**Probable cause:** a source's own stalls delay all of its round trips in an interval, which `LinkWindow` takes for a queue, so its window stays near the minimum. Targets took most of their copies from other sources, but some fetches stayed.
-The windows were not recorded, and it was not reproduced: the pacer's model draws independent pauses for each interval. Whether the rebuild would have ended, and when, is not known.
+**Cause.** A starved machine delays nearly all of its round trips, but a few are short. `LinkWindow` kept those as its minimum, and took the rest for a queue. The windows on the machines were not recorded.
+The pacer's model reproduces it with a source that is 8 ms late 90% of the time: it gets 1% of the mean rate. Independent pauses, as `--pause-percent` makes them, do not reproduce it in the model, because most intervals keep a short round trip.
 
-**Untested remedies:** `control.resync_pacing=fixed-rate` does not use that window. A fix could subtract the delay that the node also sees inside its site, or move a fetch away from a source that makes little progress.
+**Fix.** [`CongestionWindow`](../decisions/congestion-window.md) compares round trips with what its probes typically find, and keeps at least half of the site's mean rate. That source now gets 80% of the mean.
+Targets also move their fetches away from a slow source.
+
+**Tests.** `RepairPacer.StarvedSourceKeepsAShare` and `RareShortRoundTripsAreNotTheBaseDelay`.

@@ -1,6 +1,6 @@
 # A window for repairs across the link
 
-Model-written. It replaces the link's half of the rate in [bulk-transfer.md](bulk-transfer.md).
+Model-written. It replaced the link's half of the rate in [bulk-transfer.md](bulk-transfer.md), and was itself replaced by [one window for all transfers](congestion-window.md).
 
 ## Problem
 

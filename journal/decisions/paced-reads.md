@@ -1,6 +1,6 @@
 # Pacing reads across the link
 
-Model-written. The problem is [IS2](../bugs/bug-IS2-large-reads-suspend-site.md).
+Model-written. The problem is [IS2](../bugs/bug-IS2-large-reads-suspend-site.md). `TransferWindow` has since been [replaced](congestion-window.md).
 
 ## Options
 
