@@ -9,7 +9,9 @@ namespace {
 
 // The tolerated queue is the target plus this share of the base delay, or a multiple of the jitter.
 constexpr double kBaseDelayShare = 1.0 / 16;
-constexpr double kJitterFactor = 2;
+constexpr int kJitterFactor = 2;
+// The median of the probes covers this much jitter. Tolerating a queue for it too delays counters.
+constexpr Duration kIgnoredJitter = 1500us;
 // It is also multiplied by the mean rate over the sender's own, within these bounds.
 constexpr double kMinFairnessFactor = 0.5;
 constexpr double kMaxFairnessFactor = 4;
@@ -177,9 +179,9 @@ Duration CongestionWindow::get_base_delay() const {
 
 Duration CongestionWindow::get_delay_limit() const {
   const Duration base_delay = get_base_delay();
+  const Duration jitter = std::min(jitter_.get_jitter(), conditions_.max_jitter) - kIgnoredJitter;
   const Duration queue =
-      std::max(options_.target_delay + scale_duration(base_delay, kBaseDelayShare),
-               scale_duration(std::min(jitter_.get_jitter(), conditions_.max_jitter), kJitterFactor));
+      std::max(options_.target_delay + scale_duration(base_delay, kBaseDelayShare), kJitterFactor * jitter);
   const double fairness_factor =
       conditions_.mean_rate == 0
           ? 1

@@ -20,9 +20,6 @@ constexpr int kWindowFragmentCount = 4;
 // Fragments leave this much faster than the window's rate, so that the acknowledgements set the pace. A
 // window below the size of a fragment acts only through that rate.
 constexpr double kPacingFactor = 1.25;
-// The bulk threads have a low priority. A queue that covered all their pauses would delay counters, which do
-// not share those. So it covers only this much jitter, or half of the heartbeats'.
-constexpr Duration kMaxBulkThreadJitter = 1500us;
 constexpr CongestionWindow::Options kWindowOptions{.target_delay = 250us,
                                                    .probe_share = 0.8,
                                                    .initial_bytes = FragmentSender::kMinFragmentBytes,
@@ -41,8 +38,9 @@ void FragmentSender::adapt_window(std::optional<WindowInputs> inputs) {
     window_inputs_ = inputs;
     window_rate_ = inputs ? std::min(rate_.load(), congestion_window_.get_rate()) : rate_.load();
     if (!inputs) return;
-    congestion_window_.set_conditions(
-        {inputs->min_rate, inputs->mean_rate, std::max(inputs->heartbeat_jitter / 2, kMaxBulkThreadJitter)});
+    // The bulk threads have a low priority. A queue that covered their pauses would delay counters, which do
+    // not share those.
+    congestion_window_.set_conditions({inputs->min_rate, inputs->mean_rate, inputs->heartbeat_jitter / 2});
   });
 }
 
