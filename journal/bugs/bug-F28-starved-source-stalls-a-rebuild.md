@@ -8,7 +8,7 @@ and mostly sent under 1 MB/s, against 50 for the others. The hypervisor withheld
 **Cause.** A starved machine delays nearly all of its round trips, but a few are short. `LinkWindow` kept those as its minimum, and took the rest for a queue. The windows on the machines were not recorded.
 The pacer's model reproduces it with a source that is 8 ms late 90% of the time: it gets 1% of the mean rate. Independent pauses, as `--pause-percent` makes them, do not reproduce it in the model, because most intervals keep a short round trip.
 
-**Fix.** [`CongestionWindow`](../decisions/congestion-window.md) compares round trips with what its probes typically find, and keeps at least half of the site's mean rate. That source now gets 80% of the mean.
-Targets also move their fetches away from a slow source.
+**Fix.** [`CongestionWindow`](../decisions/congestion-window.md) compares round trips with what its probes typically find, and keeps at least half of the site's mean rate. That source now gets 64% of the mean.
+Targets also [move their fetches away from a slow source](../decisions/rebuild-order.md#slow-sources).
 
-**Tests.** `RepairPacer.StarvedSourceKeepsAShare` and `RareShortRoundTripsAreNotTheBaseDelay`.
+**Tests.** `SiteRebuildTest.F28*`, `RepairPacer.StarvedSourceKeepsAShare` and `RareShortRoundTripsAreNotTheBaseDelay`.

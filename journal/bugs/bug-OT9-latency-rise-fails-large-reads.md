@@ -8,6 +8,7 @@ With a constant jitter of 20 ms, 4 of 5 fail.
 **Cause.** `TransferWindow` took all delay above the minimum of 5 to 10 minutes for its own queue, and stayed at 32 KiB. Staged uploads have had the same rule since 0.3.0.
 
 **Fix.** [`CongestionWindow`](../decisions/congestion-window.md) measures the base delay a few times a second, while all senders shrink their windows together. Reads and uploads both use it.
+After the rise, all of about 90 Gets in 10 s succeed (three runs). With the jitter, all 24 do (one run).
 
 **What failed.** As feared, an early version let 24 senders raise each other's base delay, up to 700 ms. The decision has the cause.
 

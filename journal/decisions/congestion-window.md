@@ -14,7 +14,7 @@ There the shortest round trip was 1.2 to 2.5 ms, and the median 4.7 to 6. On a q
 |---|---|---|
 | Probe | At each multiple of 256 ms on the `ElapsedClock`, every window shrinks for two round trips, to 80% (transfers: 50%) of what fits if all excess delay is a queue. | One sender of 24 cannot drain a shared queue. The clock already exists, so the protocol is unchanged. |
 | Base delay | The minimum since the last probe, or the median result of the last five probes if that is up to 10 ms higher. A rise by over half needs 0.5 to 1 s without a shorter sample. | A base that is too high falls with each probe, so senders cannot raise each other's. |
-| Tolerated queue | 0.25 ms (transfers: 25 ms) and a sixteenth of the base, or a multiple of the jitter. It is scaled by the site's mean rate over the sender's own. | The scaling gives fairness without pulling fast senders down. |
+| Tolerated queue | 0.25 ms (transfers: 25 ms) and a sixteenth of the base, or twice the jitter beyond 1.5 ms. It is scaled by the site's mean rate over the sender's own. | The scaling gives fairness without pulling fast senders down. |
 | Increase | With each acknowledgement, in proportion to the unused tolerance. It accelerates, and an idle window starts at the highest gain. | |
 | Decrease | Once in a round, if three rounds and four samples all exceed the limit. | A photo or one pause is no queue. |
 | Floor | Half of the site's mean rate. | The others would see a real queue too. |
@@ -33,15 +33,32 @@ The last three rows replay the round trips measured on 48 machines, with a queue
 | Clean | 100%, 1.4 | 99%, 0.6 |
 | Short pauses, and photos of 2 ms | 100%, 2.9 | 98%, 1.1 |
 | 2 ms more at full load, 24 senders | 55%, 0 | 99%, 0.6 |
-| Jitter with a mean of 2 ms each way | 96%, 2.6 | 98%, 2.6 |
-| The same with 20 ms | 0.2%, 0 | 89%, 12 |
-| Every node paused 40% of the time | 97%, 5.0 | 93%, 2.1 |
-| One source delayed by 8 ms, 90% of the time: its share of the mean | 1% | 80% |
-| Measured: median 4.7 ms | 31%, 0.1 | 90%, 2.9 |
-| Measured: median 6 ms, 3% over 24 ms | 8%, 0 | 78%, 3.4 |
-| The same, and three starved machines | 5%, 0 | 72%, 3.7 |
+| Jitter with a mean of 2 ms each way | 96%, 2.6 | 90%, 1.3 |
+| The same with 20 ms | 0.2%, 0 | 98%, 23 |
+| 1% of the segments lost | 100%, 3.2 | 98%, 1.0 |
+| Every node paused 40% of the time, 5 ms at once | 97%, 5.0 | 87%, 1.4 |
+| One sender alone, paused likewise | 79%, 4.9 | 54%, 0.9 |
+| Photos of 24 ms in both directions | 85%, 7.4 | 80%, 4.5 |
+| One source delayed by 8 ms, 90% of the time: its share of the mean | 1% | 64% |
+| Measured: median 4.7 ms | 31%, 0.1 | 79%, 1.6 |
+| Measured: median 6 ms, 3% over 24 ms | 8%, 0 | 59%, 1.5 |
+| The same, and three starved machines | 5%, 0 | 56%, 1.8 |
 
-The model is harsher than the machines, where the old window reached 70 to 87% on a path like the first of the three.
+The model is harsher than the machines. On the noisy paths the new window needs 3 s or more to reach these rates.
+
+## On real clusters
+
+Single runs on 48 machines with 10 Gb/s, whose noise differed. Plain TCP carries about 1,300 MB/s.
+
+| Window | MB/s | The link's median round trip: healthy; rebuild, ms |
+|---|---|---|
+| Before | 513 in the first 5 s, then 390 to 1,110 | 5.6; 5.5 |
+| cbcff2d1, which tolerated twice the whole jitter | 1,031 in the first 5 s, then 1,240 to 1,255 | 4.5; 11 |
+| The median of probes, and no allowance for jitter | 1,014 in the first 10 s, then 1,180 to 1,220 | 4.8; 6.3, of which 0.8 also inside a site |
+
+The kept rule equals the last row while the heartbeats' jitter is under 3 ms. Above that, `JitterAndPausesAreNotLoad` needs the allowance: ignoring 2.5 ms of jitter gave 77% instead of its 80%.
+
+One pair of lab runs with 6 nodes and 300 Mb/s gave a link queue of 0.7, 1.7 and 4.6 ms at p50, p90 and p99 for cbcff2d1, against 1.5, 7.8 and 26 before. The link carried 245 Mb/s in the second second, against 120.
 
 ## What each part gains
 
@@ -65,8 +82,9 @@ Each was measured against the variant of its time.
 
 ## Costs
 
-- Probes leave about 1% of the link idle at a round trip of 4 ms. Transfers lose 6% at 40 ms, and 12% at 100 ms.
-- Transfers that start and stop on a full link make a longer queue than before. With 12 senders of 3 MB on 200 Mb/s, its median and p99 in a model are 104 and 208 ms, against 37 and 76. A sender that is idle at a probe's start does not take part in it.
+- Probes leave about 1% of the link idle at a round trip of 4 ms. Transfers lose 6% at 40 ms, and 10% at 100 ms.
+- Transfers that start and stop on a full link make a longer queue than before. With 12 senders of 3 MB on 200 Mb/s, its median and p99 in a model are 93 and 203 ms, against 37 and 76. A sender that is idle at a probe's start does not take part in it.
+  A decrease with each very late acknowledgement gave 46 and 96 ms, but under jitter it left 4% of the link instead of 66%. IS2's script has the same counter latency as before (one pair of runs).
   For senders that always have data they are 40 and 72 ms, against 53 and 89.
 - If nodes' clocks differed by more than a probe lasts, the queue would level off at about 25 ms (model, 200 ms apart). Nodes of 0.3.0 do not probe.
 - A window fills a noisy path only with a queue of about the noise. Pacing just below a measured capacity could avoid that.
