@@ -15,7 +15,7 @@ namespace {
 // A scan opens its snapshot again if one of its volumes is split meanwhile, so it needs pauses.
 constexpr Duration kSplitInterval = 1s;
 // A disk takes part in further splits only while those with foreign cells stay within both limits. That
-// bounds the space of the tables that a purge rewrites, and the forks that a pause waits for.
+// bounds the space of the tables that a purge rewrites.
 constexpr int kMaxPurgingCopyCount = 8;
 constexpr uint64_t kMaxPurgingBytes = uint64_t{1} << 30;
 // The reported size of a volume lags its purge. It is believed again once it differs from the size at the
@@ -44,6 +44,7 @@ class SplitPlan {
   void record_purges() {
     for (const auto& [id, volume] : map_.get_volumes()) {
       if (volume.has_foreign_cells()) {
+        if (volume.activated_epoch() < volume.config().owner_since_epoch()) add_forking_disks(volume);
         const bool is_purged = std::ranges::count(get_owner_report(volume).purged_volumes(), id) > 0;
         is_purged ? edit_row(id).clear_has_foreign_cells()
                   : add_purging_copies(volume, 1, volume.split_bytes());
@@ -125,6 +126,10 @@ class SplitPlan {
     }
   }
 
+  void add_forking_disks(const wire::VolumeInfo& volume) {
+    for (const wire::Member& member : volume.config().members()) forking_disks_.insert(member.disk());
+  }
+
   [[nodiscard]] bool has_changed_size(const wire::VolumeInfo& volume) const {
     const std::optional<uint64_t> bytes = find_volume_bytes(view_, volume);
     return bytes && std::abs((static_cast<double>(*bytes) / static_cast<double>(volume.split_bytes())) - 1) >=
@@ -150,7 +155,7 @@ class SplitPlan {
       const DiskView& disk = view_.disks[member.disk()];
       if (!member.is_in_sync() || member.is_leaving() || disk.condition != DiskCondition::kUp ||
           disk.is_slow || disk.report == nullptr || disk.report->incarnation() != member.incarnation() ||
-          disk.report->is_migrating())
+          disk.report->is_migrating() || forking_disks_.contains(member.disk()))
         return false;
       const PurgingCopies& purging = purging_copies_[member.disk()];
       return has_room_for_split(*disk.report, volume.id(), bytes) &&
@@ -165,6 +170,7 @@ class SplitPlan {
     parent.set_has_foreign_cells(true);
     parent.set_split_bytes(find_volume_bytes(view_, parent).value_or(0));
     add_purging_copies(parent, 2, parent.split_bytes());
+    add_forking_disks(parent);
     *parent.add_history() = parent.config();
     wire::VolumeConfig& config = *parent.mutable_config();
     config.set_epoch(config.epoch() + 1);
@@ -185,6 +191,9 @@ class SplitPlan {
   VolumeId next_id_;
   std::map<VolumeId, wire::VolumeInfo*> changed_rows_;
   std::map<DiskId, PurgingCopies> purging_copies_;
+  // Those of a split whose volumes do not both serve yet. A disk runs its forks in sequence, each with about
+  // 30 syncs, so a second one would only lengthen the pause.
+  std::set<DiskId> forking_disks_;
 };
 
 }  // namespace

@@ -438,6 +438,27 @@ TEST_F(SlowForkTest, S1_ForkThatNoDiskHasFinishedIsRepeated) {
   EXPECT_EQ(scan_records(make_scan()).value(), records_);
 }
 
+class SlowerForkTest : public VolumeSplitTest {
+ protected:
+  // A fork then outlasts the interval between splits.
+  void SetUp() override { start_cluster({.disk = {.write_latency = 700ms}}); }
+};
+
+TEST_F(SlowerForkTest, DiskForksOneVolumeAtATime) {
+  for (const char* keyspace : {"north", "south", "state"}) ASSERT_TRUE(request_split(2, keyspace));
+  int max_paused_count = 0;
+  ASSERT_TRUE(wait_until([&] {
+    std::map<DiskId, int> paused_counts;
+    for (const auto& [id, volume] : get_map().get_volumes()) {
+      if (!volume.has_origin() || volume.activated_epoch() >= volume.origin().epoch()) continue;
+      for (const wire::Member& member : volume.config().members())
+        max_paused_count = std::max(max_paused_count, ++paused_counts[member.disk()]);
+    }
+    return get_map().get_volumes().size() == 6;
+  }));
+  EXPECT_EQ(max_paused_count, 1);
+}
+
 // The parameter is the number of volumes. Balance begins after 60 s, and moves a parent and its child off
 // different disks.
 class BalancedSplitTest : public VolumeSplitTest, public testing::WithParamInterface<uint32_t> {
