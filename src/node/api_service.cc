@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "admission/stopped_volumes.h"
 #include "cluster/restore_history.h"
 #include "cluster/restore_identity.h"
 #include "common/address.h"
@@ -429,14 +430,13 @@ Completion<v1::CommitResponse> ApiService::make_outcome_completion(RpcCall& call
 
 void ApiService::declare_volumes(RpcCall& call, const std::vector<VolumeId>& volumes) {
   const ClusterMap& map = backend_.get_map();
-  const std::set<VolumeId>& stopped = stopped_volumes_.list_volumes(map);
   const std::vector<NodeId>& overloaded = admission_.get_overloaded_peers();
   for (const VolumeId volume : volumes) {
-    if (stopped.contains(volume)) call.ticket->mark_as_blocked();
+    const wire::VolumeInfo* row = map.find_volume(volume);
+    if (row != nullptr && is_volume_stopped(map, *row)) call.ticket->mark_as_blocked();
     call.ticket->add_resource(map.find_owner_node(volume));
     // A commit does not wait for the other members, but adds to their backlog.
-    const wire::VolumeInfo* row = overloaded.empty() || !call.has_effects ? nullptr : map.find_volume(volume);
-    if (row == nullptr) continue;
+    if (row == nullptr || overloaded.empty() || !call.has_effects) continue;
     for (const wire::Member& member : row->config().members()) {
       const NodeId node = map.get_disk(member.disk()).node();
       if (std::ranges::binary_search(overloaded, node)) call.ticket->add_resource(node);

@@ -7,7 +7,6 @@
 #include <string>
 
 #include "admission/admission_controller.h"
-#include "admission/stopped_volumes.h"
 #include "common/connect_protocol.h"
 #include "common/http.h"
 #include "common/runtime.h"
@@ -98,7 +97,6 @@ class ApiService : public HttpHandler {
   absl::flat_hash_map<std::string, Route> routes_;
   // The owners at the map revision that it names.
   v1::GetRoutesResponse owners_;
-  StoppedVolumes stopped_volumes_;
   Lifetime lifetime_;
 };
 

@@ -53,7 +53,7 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServ
       commits_(context_, clock_, reads_, std::bind_front(&VolumeHost::find_coordinator, &volumes_)),
       scans_(context_, clock_, elapsed_clock_, reads_.get_copy_reader()),
       scrubber_(context_, settings_.get_settings().scrub_interval, volumes_.get_unrecorded_scrubs(),
-                std::bind_front(&VolumeHost::find_owner_context, &volumes_)),
+                volumes_.get_owned_volumes(), std::bind_front(&VolumeHost::find_owner_context, &volumes_)),
       statistics_(
           context_, load_, admission_, pacer_, service_, disks_, requests_, [this] { return make_report(); },
           options_.get_certificate_expiry),
@@ -260,7 +260,7 @@ void Node::handle_map_update(const wire::MapUpdate& update) {
   clock_.observe(get_timestamp_floor(get_map().get_settings()));
   clock_.set_expected_peers(list_working_peers(get_map(), options_.id));
   disks_.attach_registered_disks(volumes_, map_follower_);
-  space_guard_.apply_map();
+  space_guard_.apply_map(update);
   const bool has_lost_ownership = volumes_.apply_map(update);
   for (MessageQueue::Entry& entry : early_messages_.take_all()) {
     if (entry.message.required_revision() > get_map().get_revision()) {

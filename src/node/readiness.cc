@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "admission/stopped_volumes.h"
+
 namespace twinstore {
 namespace {
 
@@ -23,13 +25,15 @@ std::optional<std::string> Readiness::find_obstacle() {
     return leases_.has_contacted(node) && leases_.get_unreachable_duration(node) <=
                                               leases_.get_timing().cover_heartbeats(kMaxUnreachableDuration);
   };
-  const std::set<VolumeId>& stopped_volumes = stopped_volumes_.list_volumes(map_);
-  const size_t reached_count = std::ranges::count_if(map_.get_volumes(), [&](const auto& entry) {
-    return !stopped_volumes.contains(entry.first) &&
-           std::ranges::all_of(entry.second.config().members(), is_reached);
-  });
+  size_t served_count = 0;
+  size_t reached_count = 0;
+  for (const auto& [id, volume] : map_.get_volumes()) {
+    if (is_volume_stopped(map_, volume)) continue;
+    ++served_count;
+    if (std::ranges::all_of(volume.config().members(), is_reached)) ++reached_count;
+  }
   obstacle_.reset();
-  if (2 * reached_count <= map_.get_volumes().size() - stopped_volumes.size())
+  if (2 * reached_count <= served_count)
     obstacle_ = fmt::format("can serve {} of {} volumes", reached_count, map_.get_volumes().size());
   return obstacle_;
 }

@@ -3,7 +3,6 @@
 #include <optional>
 #include <string>
 
-#include "admission/stopped_volumes.h"
 #include "replication/lease_table.h"
 
 namespace twinstore {
@@ -23,7 +22,6 @@ class Readiness {
   const Runtime& runtime_;
   const ClusterMap& map_;
   const LeaseTable& leases_;
-  StoppedVolumes stopped_volumes_;
   std::optional<std::string> obstacle_;
   Time expiry_time_ = Time::min();
 };

@@ -46,8 +46,8 @@ void ServiceMonitor::sample_volumes(Time now) {
   has_sampled_map_ = context_.map.get_revision() > 0;
   std::map<VolumeId, Time> unserved_times;
   stalled_volumes_.clear();
-  for (const auto& [id, volume] : context_.map.get_all_volumes()) {
-    if (context_.map.find_owner_node(id) != context_.node) continue;
+  for (const VolumeId id : volumes_.get_owned_volumes()) {
+    const wire::VolumeInfo& volume = context_.map.get_volume(id);
     const HostedVolume* owner = volumes_.find_owner(id);
     if (owner != nullptr && owner->is_stalled()) stalled_volumes_.push_back(id);
     if (owner != nullptr && owner->is_serving() && context_.leases.has_leases(volume.config())) continue;

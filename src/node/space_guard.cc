@@ -39,11 +39,11 @@ tl::unexpected<Error> make_full_log_refusal(VolumeId volume) {
 
 }  // namespace
 
-void SpaceGuard::apply_map() {
+void SpaceGuard::apply_map(const wire::MapUpdate& update) {
+  full_volumes_.apply_update(update);
   is_any_full_ =
       std::ranges::any_of(map_.get_disks(), [](const auto& entry) { return entry.second.is_full(); }) ||
-      std::ranges::any_of(map_.get_volumes(),
-                          [](const auto& entry) { return entry.second.size() >= wire::VOLUME_SIZE_FULL; });
+      !full_volumes_.get_volumes().empty();
   // A node without its own log forwards its commits to any other.
   const auto is_local = [this](const auto& entry) {
     const DiskId owner = entry.second.config().owner();
@@ -58,11 +58,17 @@ void SpaceGuard::apply_map() {
 }
 
 void SpaceGuard::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
-  std::erase_if(accounts_, [&](const auto& entry) {
-    return entry.second.node == sender &&
-           std::ranges::count(heartbeat.disk_rooms(), entry.first, &wire::Heartbeat::DiskRoom::disk) == 0;
-  });
+  std::vector<DiskId>& disks = announced_disks_[sender];
+  for (const DiskId disk : disks) {
+    if (std::ranges::count(heartbeat.disk_rooms(), disk, &wire::Heartbeat::DiskRoom::disk) > 0) continue;
+    // The disk may have moved to another node.
+    if (const auto account = accounts_.find(disk);
+        account != accounts_.end() && account->second.node == sender)
+      accounts_.erase(account);
+  }
+  disks.clear();
   for (const wire::Heartbeat::DiskRoom& room : heartbeat.disk_rooms()) {
+    disks.push_back(room.disk());
     const Time now = runtime_.now();
     Account& account = accounts_[room.disk()];
     account.node = sender;

@@ -7,7 +7,7 @@
 #include <map>
 #include <set>
 
-#include "cluster/cluster_map.h"
+#include "cluster/volume_selection.h"
 #include "common/request_context.h"
 #include "common/result.h"
 #include "replication/context.h"
@@ -30,7 +30,7 @@ class SpaceGuard {
         min_staged_bytes_(context.commit_limits.min_staged_bytes) {}
 
   // Call after each map change.
-  void apply_map();
+  void apply_map(const wire::MapUpdate& update);
   // Also for this node's own heartbeats.
   void handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat);
 
@@ -70,10 +70,14 @@ class SpaceGuard {
   const ClusterMap& map_;
   const NodeId node_;
   const size_t min_staged_bytes_;
+  VolumeSelection full_volumes_{
+      map_, [](const wire::VolumeInfo& volume) { return volume.size() >= wire::VOLUME_SIZE_FULL; }};
   bool is_any_full_ = false;
   // The members of the commit logs that this node's commits may go to.
   std::set<DiskId> log_disks_;
   std::map<DiskId, Account> accounts_;
+  // The disks in the latest heartbeat of each node.
+  std::map<NodeId, std::vector<DiskId>> announced_disks_;
 };
 
 // More than one node has in progress. A disk with this much room for each node announces none.

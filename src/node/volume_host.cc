@@ -60,6 +60,17 @@ bool has_working_copy(const ClusterMap& map, const wire::VolumeInfo& volume) {
 
 }  // namespace
 
+VolumeHost::VolumeHost(const NodeContext& context, HybridClock& clock, const MapFollower& map_follower)
+    : context_(context),
+      map_follower_(map_follower),
+      services_(context, clock),
+      owned_volumes_(context.map,
+                     [&context](const wire::VolumeInfo& volume) {
+                       return context.map.find_owner_node(volume.id()) == context.node;
+                     }),
+      volumes_lacking_copy_(context.map, std::bind_front(lacks_local_copy, std::cref(context))),
+      ticks_(context.runtime, std::bind_front(&VolumeHost::tick_copy, this)) {}
+
 void VolumeHost::attach_disk(LocalDisk disk, std::vector<StoredVolume> volumes) {
   context_.leases.enable_grants();
   disks_.emplace(disk.id, disk);
@@ -191,6 +202,10 @@ bool VolumeHost::try_delete_copy(VolumeId volume, DiskId disk) {
 
 bool VolumeHost::apply_map(const wire::MapUpdate& update) {
   bool has_lost_ownership = false;
+  owned_volumes_.apply_update(update);
+  volumes_lacking_copy_.apply_update(update);
+  // A volume may have lost its last working copy.
+  if (!update.disks().empty()) ticks_.request_all_reports();
   services_.unrecorded_scrubs.apply_map();
   if (const Revision revision = context_.map.get_splits().get_revision();
       std::exchange(split_revision_, revision) != revision) {
@@ -453,28 +468,27 @@ void VolumeHost::resume_transactions() {
   }
 }
 
-void VolumeHost::sweep_copies() {
-  update_snapshot_leases(context_, disks_, services_.snapshot_leases);
+std::deque<HostedVolume*> VolumeHost::start_sweep() {
+  update_snapshot_leases(context_, disks_, !volumes_lacking_copy_.get_volumes().empty(),
+                         services_.snapshot_leases);
   for (auto entry = unlisted_copies_.begin(); entry != unlisted_copies_.end();) {
     const auto [volume, disk] = (entry++)->first;
     try_delete_copy(volume, disk);
   }
-  const Time now = context_.runtime.now();
-  for (const auto& [key, copy] : all_copies_) {
-    copy->tick();
-    if (has_lasting_work(*copy)) ticks_.activate(*copy, now);
-  }
-  ticks_.remove_expired(now);
+  std::deque<HostedVolume*> copies;
+  for (const auto& [key, copy] : all_copies_) copies.push_back(copy.get());
+  return copies;
+}
+
+void VolumeHost::tick_copy(HostedVolume& copy, bool is_sweep) {
+  copy.tick();
+  if (is_sweep && has_lasting_work(copy)) ticks_.activate(copy, context_.runtime.now());
+  if (count_blocked_transactions(copy) > 0) ticks_.request_report(copy);
 }
 
 void VolumeHost::tick() {
   services_.dead_logs.tick();
-  if (ticks_.is_sweep_due()) {
-    sweep_copies();
-  } else {
-    // A tick may activate further copies.
-    for (HostedVolume* copy : std::vector(ticks_.get_active_copies())) copy->tick();
-  }
+  ticks_.start_tick([this] { return start_sweep(); });
   services_.snapshot_leases.remove_expired();
   services_.barrier.tick();
   services_.outbox.flush();
@@ -493,19 +507,40 @@ Timestamp VolumeHost::compute_required_timestamp_floor() {
   };
   if (std::ranges::none_of(context_.map.get_commit_logs(), has_one_domain)) return 0;
   Timestamp floor = 0;
-  for (const auto& entry : context_.map.get_volumes()) {
-    const OwnerContext* owner = find_owner_context(entry.first);
+  for (const VolumeId volume : get_owned_volumes()) {
+    const OwnerContext* owner = is_commit_log(volume) ? nullptr : find_owner_context(volume);
     if (owner != nullptr && !owner->can_log()) floor = std::max(floor, owner->get_durable_timestamp());
   }
   return floor;
 }
 
-void VolumeHost::report_copy_if_waiting(HostedVolume& copy, wire::NodeReport& report) const {
+bool VolumeHost::report_copy(HostedVolume& copy, wire::NodeReport& report) const {
   const wire::VolumeInfo& row = context_.map.get_volume(get_volume(copy));
-  if (has_working_copy(context_.map, row) || unlisted_copies_.contains({row.id(), copy.get_disk()})) return;
-  const auto disk = std::ranges::find(*report.mutable_disks(), copy.get_disk(), &wire::DiskReport::id);
-  TWINSTORE_CHECK(disk != report.mutable_disks()->end());
-  *disk->add_waiting_copies() = make_inventory_entry(copy);
+  const bool is_waiting = !has_working_copy(context_.map, row);
+  if (is_waiting && !unlisted_copies_.contains({row.id(), copy.get_disk()})) {
+    const auto disk = std::ranges::find(*report.mutable_disks(), copy.get_disk(), &wire::DiskReport::id);
+    TWINSTORE_CHECK(disk != report.mutable_disks()->end());
+    *disk->add_waiting_copies() = make_inventory_entry(copy);
+  }
+  ReplicatedVolume& replication = copy.get_replication();
+  if (!replication.is_owner()) return is_waiting;
+  // The owner's own sync may activate an epoch.
+  bool needs_report = is_waiting || !copy.is_serving() || row.activated_epoch() < row.config().epoch();
+  if (auto volume = replication.make_report()) {
+    *report.add_volumes() = std::move(*volume);
+    needs_report = true;
+  }
+  if (const auto* records = as_record_volume(row.id(), &copy);
+      records != nullptr && records->has_split_work()) {
+    records->report_split_state(report);
+    needs_report = true;
+  }
+  const size_t blocked_count = count_blocked_transactions(copy);
+  if (blocked_count == 0) return needs_report;
+  wire::BlockedVolume& blocked = *report.add_blocked_volumes();
+  blocked.set_id(row.id());
+  blocked.set_transaction_count(blocked_count);
+  return true;
 }
 
 void VolumeHost::fill_report(wire::NodeReport& report) {
@@ -518,16 +553,7 @@ void VolumeHost::fill_report(wire::NodeReport& report) {
         *disk.add_unlisted_copies() = make_inventory_entry(*all_copies_.at(key));
     }
   }
-  for (HostedVolume* copy : ticks_.get_active_copies()) {
-    report_copy_if_waiting(*copy, report);
-    if (auto volume = copy->get_replication().make_report()) *report.add_volumes() = std::move(*volume);
-    if (const auto* records = as_record_volume(get_volume(*copy), copy)) records->report_split_state(report);
-    const size_t blocked_count = count_blocked_transactions(*copy);
-    if (blocked_count == 0) continue;
-    wire::BlockedVolume& blocked = *report.add_blocked_volumes();
-    blocked.set_id(get_volume(*copy));
-    blocked.set_transaction_count(blocked_count);
-  }
+  ticks_.visit_reported_copies([&](HostedVolume& copy) { return report_copy(copy, report); });
   retained_logs_.fill_report(report);
   if (services_.dead_logs.get_dead_logs().empty()) return;
   for (const auto& [key, copy] : all_copies_) {

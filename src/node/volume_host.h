@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/volume_selection.h"
 #include "node/disk_set.h"
 #include "node/hosted_commit_log.h"
 #include "node/hosted_record_volume.h"
@@ -18,8 +19,7 @@ namespace twinstore {
 // deletes any other copy, unless that may be the last readable one of its volume.
 class VolumeHost final : public DiskSet::Listener {
  public:
-  VolumeHost(const NodeContext& context, HybridClock& clock, const MapFollower& map_follower)
-      : context_(context), map_follower_(map_follower), services_(context, clock) {}
+  VolumeHost(const NodeContext& context, HybridClock& clock, const MapFollower& map_follower);
 
   void attach_disk(LocalDisk disk, std::vector<StoredVolume> volumes) override;
   void detach_disk(DiskId disk) override;
@@ -39,6 +39,8 @@ class VolumeHost final : public DiskSet::Listener {
   [[nodiscard]] Timestamp compute_required_timestamp_floor();
   // Null unless this node serves the volume, or reads before its takeover.
   OwnerContext* find_owner_context(VolumeId volume);
+  // The volumes and commit logs whose owner is on this node, according to the map.
+  [[nodiscard]] const std::set<VolumeId>& get_owned_volumes() const { return owned_volumes_.get_volumes(); }
   UnrecordedScrubs& get_unrecorded_scrubs() { return services_.unrecorded_scrubs; }
 
   ValueRepairer& get_value_repairer() { return value_repairer_; }
@@ -89,8 +91,11 @@ class VolumeHost final : public DiskSet::Listener {
   // Like find_owner(), for an event that may start a timer.
   HostedVolume* activate_owner(VolumeId volume);
   IntactValueFinder* find_value_finder(VolumeId volume, DiskId disk);
-  void sweep_copies();
-  void report_copy_if_waiting(HostedVolume& copy, wire::NodeReport& report) const;
+  // Returns all copies.
+  std::deque<HostedVolume*> start_sweep();
+  void tick_copy(HostedVolume& copy, bool is_sweep);
+  // Returns whether the next report may have something of `copy`, even if no message arrives.
+  bool report_copy(HostedVolume& copy, wire::NodeReport& report) const;
   void fill_inventory(DiskId disk, wire::DiskInventory& inventory);
   void handle_fetch(NodeId sender, const wire::Fetch& fetch);
   void handle_scan_read(NodeId sender, const wire::ScanRead& read);
@@ -119,7 +124,9 @@ class VolumeHost final : public DiskSet::Listener {
   VolumeForks forks_{context_, std::bind_front(&VolumeHost::finish_fork, this)};
   // That of the map's splits at the last apply_map().
   Revision split_revision_ = 0;
-  TickSchedule ticks_;
+  VolumeSelection owned_volumes_;
+  VolumeSelection volumes_lacking_copy_;
+  TickSchedule<HostedVolume> ticks_;
   // Volumes that this node owns and may not serve yet.
   std::set<VolumeId> new_owners_;
   bool is_release_scheduled_ = false;

@@ -100,10 +100,11 @@ ReplicaScrubber::Scrub::Scrub(const NodeContext& context, const wire::VolumeInfo
 }
 
 ReplicaScrubber::ReplicaScrubber(const NodeContext& context, Duration interval, UnrecordedScrubs& results,
-                                 OwnerFinder find_owner)
+                                 const std::set<VolumeId>& owned_volumes, OwnerFinder find_owner)
     : context_(context),
       interval_(interval),
       results_(results),
+      owned_volumes_(owned_volumes),
       find_owner_(std::move(find_owner)),
       start_seconds_(get_wall_seconds(context.runtime)) {}
 
@@ -131,10 +132,11 @@ void ReplicaScrubber::start_next_scrub() {
   const Time now = context_.runtime.now();
   std::erase_if(retry_times_, [&](const auto& entry) { return entry.second <= now; });
   const wire::VolumeInfo* oldest = nullptr;
-  for (const auto& [id, volume] : context_.map.get_volumes()) {
+  for (const VolumeId id : owned_volumes_) {
+    const wire::VolumeInfo& volume = context_.map.get_volume(id);
     const wire::VolumeConfig& config = volume.config();
-    if (context_.map.find_owner_node(id) != context_.node || retry_times_.contains(id) ||
-        results_.has_result(id) || is_deferred(context_.map, volume) ||
+    if (is_commit_log(id) || retry_times_.contains(id) || results_.has_result(id) ||
+        is_deferred(context_.map, volume) ||
         !(is_due(volume) || (needs_fork_check(context_.map, volume) && can_check_fork(volume)))) {
       continue;
     }

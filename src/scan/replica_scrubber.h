@@ -24,7 +24,7 @@ class ReplicaScrubber {
   using OwnerFinder = std::function<OwnerContext*(VolumeId)>;
 
   ReplicaScrubber(const NodeContext& context, Duration interval, UnrecordedScrubs& results,
-                  OwnerFinder find_owner);
+                  const std::set<VolumeId>& owned_volumes, OwnerFinder find_owner);
   void set_interval(Duration interval) { interval_ = interval; }
 
   // These ignore replies to other callers.
@@ -77,6 +77,7 @@ class ReplicaScrubber {
   const NodeContext& context_;
   Duration interval_;
   UnrecordedScrubs& results_;
+  const std::set<VolumeId>& owned_volumes_;
   const OwnerFinder find_owner_;
   const uint64_t start_seconds_;
   std::optional<Scrub> scrub_;
