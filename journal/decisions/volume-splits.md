@@ -70,5 +70,6 @@ No larger volumes have been split.
 |---|---|
 | All copies of the volume are in sync and on working disks, and every commit log serves | The pause stays short. No volume splits during a site outage. |
 | Each of its disks stays below 90% with another half of the volume's tables, which hold no [large values](../../docs/formats.md) | One volume may rewrite its half of a shared table before the other frees it. |
+| None of its disks is forking another volume | Forks run in sequence, so each would wait for the others ([OT11](../bugs/bug-OT11-split-stops-volumes.md)). |
 | Each of its disks has at most 8 copies and 1 GiB with foreign cells, or no such copy | That bounds the space and the work of the deletions. |
 | None of its disks is [migrating](../../docs/formats.md) | The earlier formats have no files per volume. |
