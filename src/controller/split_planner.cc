@@ -192,7 +192,7 @@ class SplitPlan {
   std::map<VolumeId, wire::VolumeInfo*> changed_rows_;
   std::map<DiskId, PurgingCopies> purging_copies_;
   // Those of a split whose volumes do not both serve yet. A disk runs its forks in sequence, each with about
-  // 30 syncs, so a second one would only lengthen the pause.
+  // 75 reads and syncs, so a second one would only lengthen the pause.
   std::set<DiskId> forking_disks_;
 };
 
