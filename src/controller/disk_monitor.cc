@@ -22,6 +22,9 @@ constexpr int kPeerStallFactor = 3;
 constexpr Duration kMaxExcusedStall = 1s;
 // A stall this long is a hang if any peer works.
 constexpr Duration kMaxStall = 5s;
+// Disks that slow down together have usually met a short stall of their device or controller. Their backoff
+// is divided by this.
+constexpr int kSharedStallDivisor = 4;
 // No disk's size of writes excuses a lower throughput.
 constexpr double kMinBytesPerSecond = 1e6;
 // A disk may take this many times as long as its work would take a peer. A single write varies more.
@@ -93,6 +96,16 @@ Duration get_busy_latency(const DiskSample& sample, const DiskSpeed& peer) {
   const double operation_count = 1 + sample.report->sync_queue_length();
   return std::chrono::ceil<Duration>(1.0s * kMeanWorkFactor * operation_count * peer.seconds_per_operation) +
          get_transfer_limit(sample.report->sync_bytes(), kMeanWorkFactor * peer.seconds_per_byte);
+}
+
+// Whether most other disks of the machine have at least half of `limit` as their latency.
+bool are_siblings_slow(const DiskSample& sample, const std::vector<DiskSample>& samples, Duration limit) {
+  int majority = 0;
+  for (const DiskSample& peer : samples) {
+    if (&peer != &sample && peer.machine == sample.machine)
+      majority += 2 * get_latency(peer) >= limit ? 1 : -1;
+  }
+  return majority > 0;
 }
 
 // Whether the disk's log writes complete, and at least a third of the other disks have no stall.
@@ -259,8 +272,11 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
     Duration limit = kDiskWriteLimit.get_limit(peer.latency, get_busy_latency(sample, peer));
     if (!disk.retry_time && get_latency(sample) >= limit)
       limit = std::max(limit, get_excused_latency(sample, samples));
+    const bool was_evicted = disk.retry_time.has_value();
     // With no recent sync in its site, a disk has no peer to be compared with.
     assess_writes(disk, sample, site_speeds[get_peer_set(sample)].empty() ? Duration::max() : limit);
+    if (!was_evicted && disk.retry_time && are_siblings_slow(sample, samples, limit))
+      disk.retry_time = sample.receive_time + disk.backoff.get_delay() / kSharedStallDivisor;
     assess_reads(disk, sample, samples, extra_stall);
     assess_probes(disk, sample, read_medians[get_peer_set(sample)]);
   }

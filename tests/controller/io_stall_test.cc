@@ -105,5 +105,27 @@ TEST(DiskMonitorTest, ReadThatSpansProcessPauseIsNoHang) {
   EXPECT_FALSE(monitor.is_slow(1));
 }
 
+TEST(DiskMonitorTest, DisksOfOneMachineThatSlowDownTogetherAreRetriedSooner) {
+  const Timing timing;
+  DiskMonitor monitor{timing};
+  // Three machines have three disks each. Disk 0 is slow alone, and disks 3 to 5 together.
+  std::array<wire::DiskReport, 9> disks;
+  const auto is_stalled = [](DiskId id) { return id == 0 || id / 3 == 1; };
+  for (Time now = 1s; now < 8s; now += 50ms) {
+    std::vector<DiskSample> samples;
+    for (DiskId id = 0; wire::DiskReport& disk : disks) {
+      disk.set_id(id);
+      disk.set_sync_latency_us(is_stalled(id) ? 50'000 : 500);
+      // An evicted disk gets no writes, so its mean stays high.
+      if (now < 2500ms || !is_stalled(id)) disk.set_write_counter(disk.write_counter() + 1);
+      samples.push_back({&disk, 0, now, id++ / 3});
+    }
+    monitor.add_samples(samples, 0ns);
+    if (now == 3s) EXPECT_TRUE(monitor.is_slow(0) && monitor.is_slow(3));
+  }
+  EXPECT_TRUE(monitor.is_slow(0));
+  EXPECT_FALSE(monitor.is_slow(3));
+}
+
 }  // namespace
 }  // namespace twinstore
