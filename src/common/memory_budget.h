@@ -18,10 +18,6 @@ class MemoryBudget {
   // A counter's larger reservation leaves a quarter of the budget to photos.
   static constexpr size_t kLargeBytes = size_t{8} << 20;
 
-  // For memory that no request waits for, and that its holder can give up. It may fill a quarter of the
-  // budget.
-  static constexpr WorkClass kEvictableClass = WorkClass::kScrub;
-
   // One request's part of the budget, returned on destruction. It may outlive the budget.
   class Reservation {
    public:
@@ -49,8 +45,6 @@ class MemoryBudget {
       if (used_bytes_) *used_bytes_ += bytes - std::exchange(bytes_, bytes);
     }
 
-    [[nodiscard]] size_t get_bytes() const { return bytes_; }
-
    private:
     friend class MemoryBudget;
 
@@ -58,8 +52,7 @@ class MemoryBudget {
     [[nodiscard]] size_t get_limit(size_t bytes) const {
       if (work_class_ == WorkClass::kCounter)
         return bytes > kLargeBytes ? limit_bytes_ / 4 * 3 : limit_bytes_;
-      if (work_class_ == WorkClass::kBatch) return limit_bytes_ / 16 * 9;
-      return limit_bytes_ / (work_class_ == WorkClass::kReport ? 2 : 4);
+      return work_class_ == WorkClass::kBatch ? limit_bytes_ / 16 * 9 : limit_bytes_ / 2;
     }
 
     std::shared_ptr<size_t> used_bytes_;

@@ -27,7 +27,7 @@ struct OwnerContext {
         mirror(mirror),
         state(state),
         records(replica.get_cells()),
-        snapshots(node.runtime, node.memory, clock, locks, records),
+        snapshots(node.runtime, clock, locks, records),
         log(node.runtime, mirror),
         durability(mirror, state.get_max_timestamp()) {
     clock.observe(state.get_max_timestamp());

@@ -17,8 +17,7 @@ TEST(MemoryBudgetTest, EachPriorityHasRoomThatLowerOnesCannotTake) {
     while (reservations.emplace_back(budget.make_reservation(work_class)).try_resize(bytes)) ++count;
     return count;
   };
-  EXPECT_EQ(count_reservations(MemoryBudget::kEvictableClass, kLargeBytes), 15);
-  EXPECT_EQ(count_reservations(WorkClass::kReport, kLargeBytes), 16);
+  EXPECT_EQ(count_reservations(WorkClass::kReport, kLargeBytes), 31);
   EXPECT_EQ(count_reservations(WorkClass::kBatch, kLargeBytes), 4);
   EXPECT_EQ(count_reservations(WorkClass::kCounter, kLargeBytes), 12);
   EXPECT_EQ(count_reservations(WorkClass::kCounter, MemoryBudget::kLargeBytes), 16);

@@ -59,19 +59,6 @@ void OwnerSnapshotSet::evict_snapshots(bool is_continued, size_t kept_count) {
   }
 }
 
-void OwnerSnapshotSet::reserve_memory(Snapshot& snapshot) {
-  const size_t bytes = snapshot.records->count_copied_bytes();
-  snapshot.memory = memory_.make_reservation(MemoryBudget::kEvictableClass);
-  for (const Group group : {Group::kFirstPage, Group::kContinued}) {
-    const ExpiryIndex& index = get_index(group);
-    for (auto next = index.begin(); next != index.end() && !snapshot.memory.try_resize(bytes);) {
-      const Snapshot& older = snapshots_.at((next++)->second);
-      if (older.is_idle() && older.memory.get_bytes() > MemoryBudget::kSmallBytes) remove_snapshot(older.id);
-    }
-  }
-  snapshot.memory.resize(bytes);
-}
-
 bool OwnerSnapshotSet::can_open(SnapshotId id, bool is_background) const {
   const int limit = is_background ? kMaxBackgroundReadCount : kMaxPendingReadCount;
   return read_counter_.use_count() - 1 < limit || snapshots_.contains(id);
@@ -141,7 +128,6 @@ void OwnerSnapshotSet::advance_snapshot(Snapshot& snapshot) {
       (snapshot.closes_itself || may_close_(snapshot.timestamp))) {
     snapshot.stage = Stage::kOpen;
     snapshot.writers = {};
-    reserve_memory(snapshot);
     set_expiry(snapshot, Group::kFirstPage, kSnapshotLease);
     std::exchange(snapshot.done, nullptr)(snapshot.instance);
   }

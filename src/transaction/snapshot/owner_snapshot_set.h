@@ -4,7 +4,6 @@
 #include <map>
 #include <set>
 
-#include "common/memory_budget.h"
 #include "transaction/hybrid_clock.h"
 #include "transaction/lock_table.h"
 #include "transaction/record_view.h"
@@ -13,8 +12,7 @@
 namespace twinstore {
 
 // Snapshots of key ranges that only the serving owner has. Nothing is logged, and no write waits for them.
-// They are lost with the owner, and a new one evicts an idle one when there are too many, or their copies of
-// recent writes take too much memory.
+// They are lost with the owner, and a new one evicts an idle one when there are too many.
 //
 // A pin waits for the range's current writers, and then captures its records. A close at T raises the clock
 // above T and waits again. The snapshot is the captured records plus the later commits up to T.
@@ -23,9 +21,8 @@ class OwnerSnapshotSet {
   // It is dropped if the snapshot is, or if the step is repeated before it has finished.
   using StepCallback = std::function<void(uint64_t)>;
 
-  OwnerSnapshotSet(Runtime& runtime, const MemoryBudget& memory, HybridClock& clock, const LockTable& locks,
-                   const RecordView& records)
-      : runtime_(runtime), memory_(memory), clock_(clock), locks_(locks), records_(records) {}
+  OwnerSnapshotSet(Runtime& runtime, HybridClock& clock, const LockTable& locks, const RecordView& records)
+      : runtime_(runtime), clock_(clock), locks_(locks), records_(records) {}
 
   // `done` receives the lowest timestamp at which the snapshot may be closed.
   void pin(SnapshotId id, const std::string& start_key, const std::string& end_key, StepCallback done);
@@ -72,7 +69,6 @@ class OwnerSnapshotSet {
     HolderWatch writers;
     StepCallback done;
     std::unique_ptr<RecordSnapshot> records;
-    MemoryBudget::Reservation memory;
     // The pin's until the close.
     Timestamp timestamp = 0;
     uint64_t instance = 0;
@@ -90,8 +86,6 @@ class OwnerSnapshotSet {
 
   Snapshot& add_snapshot(SnapshotId id, const std::string& start_key, const std::string& end_key);
   void evict_snapshots(bool is_continued, size_t kept_count);
-  // Evicts older snapshots of this volume until the copies in `snapshot` fit, or none is left to evict.
-  void reserve_memory(Snapshot& snapshot);
   void remove_snapshot(SnapshotId id);
   void set_expiry(Snapshot& snapshot, Group group, Duration duration);
   ExpiryIndex& get_index(Group group) { return expiry_indexes_.at(static_cast<size_t>(group)); }
@@ -99,7 +93,6 @@ class OwnerSnapshotSet {
   void advance_snapshot(Snapshot& snapshot);
 
   Runtime& runtime_;
-  const MemoryBudget& memory_;
   HybridClock& clock_;
   const LockTable& locks_;
   const RecordView& records_;

@@ -84,13 +84,6 @@ void RecordSnapshot::write(std::string_view key, CellValue cell) {
   changes_[std::string(key)] = {.cell = std::make_optional(std::move(cell))};
 }
 
-size_t RecordSnapshot::count_copied_bytes() const {
-  size_t bytes = 0;
-  for (const auto& [key, change] : changes_)
-    bytes += key.size() + (change.cell && *change.cell ? (*change.cell)->size() : 0);
-  return bytes;
-}
-
 void RecordSnapshot::apply_mutation(const RecordOperation& mutation, Timestamp commit_timestamp) {
   if (!mutation.is_add()) return write(mutation.key, make_cell(commit_timestamp, mutation.value));
   Change& change = changes_[std::string(mutation.key)];

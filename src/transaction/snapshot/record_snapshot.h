@@ -43,8 +43,6 @@ class RecordSnapshot {
     return active_calls_.contains({sender, read.call_id()});
   }
   [[nodiscard]] bool has_active_reads() const { return !active_calls_.empty(); }
-  // Of the keys and values that it has copied.
-  [[nodiscard]] size_t count_copied_bytes() const;
 
  private:
   struct Change {
