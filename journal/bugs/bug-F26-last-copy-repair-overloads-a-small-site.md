@@ -12,6 +12,8 @@ Lookups were limited only after counters had been refused.
 
 **Cost.** A repair on full CPUs took up to 2.1 times as long in the simulator. More lookups fail than before where shedding them suffices.
 
-**Remains.** A site that cannot carry its load even without the repair still refuses counters. The seconds of the failover itself can also fail some when the CPUs are nearly full.
+**Remains.** The same case on 48 machines, at d9943f3c, still failed 77 of 160,000 transactions and 8.6% of the lookups, with a median of 119 ms instead of 306. Those failures were not placed in time: the phase also held the failover and a hung device.
+The mean latency stayed at 39 to 45 ms, which is the lookups' threshold, so the repair hardly yielded.
+A site that cannot carry its load even without the repair still refuses counters. The seconds of the failover itself can also fail some when the CPUs are nearly full.
 
 **Tests.** `RepairPriorityTest` and `FetchShareTest`. The simulator now charges CPU time for exports and ingestions.

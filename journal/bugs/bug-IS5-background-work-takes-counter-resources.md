@@ -15,4 +15,6 @@ Model-written. Found by a model-written tester of 0.3.0.
 
 **Cost.** A node may hold three times as many scans; their pages count in the memory budget. Large counter requests leave 128 MiB to photos instead of 256. A coordinator of 0.3.0 still gets no reserve.
 
+On three CPUs, the two scripts of scans passed two of three runs each. In the third, and in most runs beside a second lab, counters timed out or were refused as overloaded, but never by these limits.
+
 **Tests.** `BatchScanFloodTest` and `MemoryBudgetTest`.

@@ -309,6 +309,15 @@ TEST_P(AdmissionTest, FloodOfOneNodeRefusesNoLargeCounterRequestOfAnother) {
   EXPECT_GT(refused_counter_count, 0);
 }
 
+// IS7
+TEST_P(AdmissionTest, FloodOfOneNodeIsExpectedToPauseTheBatchWorkOfAnother) {
+  set_queueing(3000, 1000, 100ms);
+  runtime.run_for(5s);
+  start_clients(batch, 3);
+  ASSERT_EQ(measure_concurrency(batch, 20s), 0) << "the bug is fixed: require batch work to progress";
+  GTEST_SKIP() << "expected failure: one office's flood of one node pauses batch work everywhere";
+}
+
 TEST_P(AdmissionTest, SlowLargeCounterRequestsRunAloneWithoutAnOverload) {
   ClientGroup large{
       .priority = WorkClass::kCounter, .is_commit = true, .operation_count = 600, .service_time = 800ms};

@@ -8,8 +8,10 @@ namespace {
 
 class StarvedNodeTest : public testing::Test {
  protected:
-  void start_cluster(uint32_t nodes_per_site, uint32_t copies_per_site) {
+  void start_cluster(uint32_t nodes_per_site, uint32_t copies_per_site, uint64_t seed = 1) {
+    load.reset();
     scenario.emplace(ClusterOptions{
+        .seed = seed,
         .nodes_per_site = nodes_per_site,
         .groups_per_site = 4,
         .copies_per_site = copies_per_site,
@@ -61,6 +63,30 @@ TEST_F(StarvedNodeTest, NodesThatAllLackCpuTimeAreNotSlow) {
   load->run_phase({.transactions = 50, .lookups = 500}, 20s);
   scenario->get_world().run_for(3s);
   for (const auto& event : cluster.get_map().get_events()) EXPECT_NE(event.code(), "NODES_SLOW");
+}
+
+// F29. About half of the seeds show it.
+TEST_F(StarvedNodeTest, PartialCutIsExpectedToOutlast30SecondsIfTheControllersLackCpuTimeToo) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    start_cluster(4, 1, seed);
+    Cluster& cluster = scenario->get_cluster();
+    for (const PeerId peer : cluster.list_peers()) steal_cpu(peer, 0.75, 600ms);
+    const CounterLoad::Counts& before = load->run_phase({.transactions = 30}, 10s).transactions;
+    for (const wire::Member& member : cluster.get_map().get_volume(1).config().members()) {
+      const NodeId node = cluster.get_map().get_disk(member.disk()).node();
+      cluster.get_network().add_fault(
+          {.sources = {node},
+           .targets = cluster.list_nodes(1 - cluster.get_map().get_node(node).site()),
+           .loss_probability = 1});
+    }
+    const CounterLoad::Counts& after = load->run_phase({.transactions = 30}, 35s).transactions;
+    scenario->get_world().run_for(3s);
+    ASSERT_EQ(scenario->get_world().get_violation(), std::nullopt);
+    if (2 * before.succeeded_count > before.started_count && 10 * after.succeeded_count < after.started_count)
+      GTEST_SKIP() << "expected failure: with seed " << seed
+                   << ", over 90% of the transactions fail for 35 s";
+  }
+  FAIL() << "the bug is fixed: require the transactions to resume within 30 s";
 }
 
 }  // namespace
