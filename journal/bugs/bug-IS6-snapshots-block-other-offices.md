@@ -8,7 +8,7 @@ The memory remains open. Model-written. Found by a model-written tester of 0.3.0
 
 **Fix.** Reports' snapshots count only against reports. A pin carries a hash of its office, and no other office counts with more than one above the caller's own number, as in the counter windows. A volume has at most 512 in all.
 
-**Reverted.** In d9881401, an owner snapshot also reserved its copies in the node's memory budget, and evicted older ones above a quarter of it. That passed the script, but a model-written tester found two worse faults.
+**Reverted.** In d9881401, an owner snapshot also reserved its copies in the node's memory budget, and evicted older ones above a quarter of it. The script passed, but on those three CPUs it passes without the change too. A model-written tester found two worse faults.
 The quarter was compared with all reservations, so slow reports made 77 of 77 second pages fail. And copies of up to 64 KiB were counted but never evicted, so abandoned first pages made an idle node refuse batch replies.
 A separate sum would avoid both, but one volume's abandoned pages would still abort another's scans. Sharing the values instead of copying them was not tried.
 
