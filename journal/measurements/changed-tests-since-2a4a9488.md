@@ -16,4 +16,4 @@ Model-written. Models that wrote none of the changes read the diffs of the exist
 | `LargeReadsOfCountersDoNotWait*` | As strict, but an earlier empty fragment would have made it vacuous. It ignores those now. | Closed |
 | `QueuedReadReplyIsNotRepeated`, `LostReadReplyIsRepeated` | As strict for fragments. Two new cases hold and drop a whole reply. | Closed |
 
-Without a second reader: the confirmations that `RandomBlackoutTest` and `RandomFaultTest` accept, and the two tests that now call `mark_value_lost`. Nor have the six tests in [deterministic-tests.md](../decisions/deterministic-tests.md#search-with-delayed-threads).
+Without a second reader: the confirmations that `RandomBlackoutTest` and `RandomFaultTest` accept, and the two tests that now call `mark_value_lost`. [Later changes](changed-tests-since-e47858ed.md) have their own table.
