@@ -172,3 +172,7 @@ Three alternating rounds in one cluster of 6 nodes on 8 cores, with a 4 ms link 
 | Committed of 20,000 tx/s | 18,700; 16,500; 16,300 | 17,900; 16,500; 15,800 |
 
 So it gains at most 4%, which these runs cannot tell from noise. The last row was also limited by the generator's 32 requests in flight per thread and node, which are now 128.
+
+## After 0.3.0
+
+Question: where do 24 senders leave the link idle, and what makes the tail that a quarter of the registry does not have? And what breaks with full disks, splits, a backup, reports, power loss, packet loss and a second failure at once?
