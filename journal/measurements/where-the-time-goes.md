@@ -176,3 +176,5 @@ So it gains at most 4%, which these runs cannot tell from noise. The last row wa
 ## After 0.3.0
 
 Question: where do 24 senders leave the link idle, and what makes the tail that a quarter of the registry does not have? And what breaks with full disks, splits, a backup, reports, power loss, packet loss and a second failure at once?
+
+Second question: do the new window, the order of copies, the yielding of repairs and the restore on the nodes meet their gates at this size, in alternating runs on the same machines?
