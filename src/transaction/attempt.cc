@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kQueryInterval = 300ms;
 constexpr Duration kOverdueDuration = 1s;
 constexpr Duration kBlockedDuration = 3s;
-// A key whose last write is older is not hot.
-constexpr Duration kHotKeyWriteInterval = 1s;
 
 void send_vote_message(const OwnerContext& owner, NodeId coordinator, VolumeId log, AttemptId attempt,
                        wire::PeerMessage& message) {
@@ -116,21 +114,8 @@ void Attempt::send_approval() const {
 }
 
 void Attempt::refuse(wire::Vote vote) {
-  set_retry_delay(vote);
   send_vote(owner_, coordinator_, lock_.log(), AttemptId{lock_.attempt_id()}, std::move(vote));
   finish();
-}
-
-void Attempt::set_retry_delay(wire::Vote& refusal) {
-  if (refusal.conflicts().empty()) return;
-  const v1::Record& latest = *std::ranges::max_element(refusal.conflicts(), {}, &v1::Record::version);
-  // Retries compete only for a key that they write, and that is being written.
-  if (latest.version() <= owner_.clock.estimate_past_timestamp(kHotKeyWriteInterval) ||
-      std::ranges::count(decode_operations(lock_.mutations()), latest.key(), &RecordOperation::key) == 0)
-    return;
-  const Duration max_delay = lock_.lock_timeout_ms() * 1ms / 2;
-  refusal.set_retry_delay_us(
-      owner_.retry_pacer.reserve_retry(latest.key(), max_delay, owner_.node.runtime.get_task_time()) / 1us);
 }
 
 void Attempt::handle_probe(bool stops_waiting) {
@@ -150,7 +135,6 @@ void Attempt::handle_decision(wire::Decision& decision) {
   owner_.clock.observe(decision.timestamp());
   if (decision.is_tentative()) return owner_.locks.mark_ordered(*this);
   stage_ = Stage::kCommitted;
-  owner_.retry_pacer.record_lock_period(owner_.node.runtime.get_task_time() - start_time_);
   if (decision.is_failure()) {
     records_.cancel();
     lock_.clear_mutations();

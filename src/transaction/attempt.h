@@ -48,7 +48,6 @@ class Attempt final : public LockRequest {
   void send_approval() const;
   void send_notice(wire::HolderNotice::Kind kind) const;
   void refuse(wire::Vote vote);
-  void set_retry_delay(wire::Vote& refusal);
   void write_if_ordered();
   void finish();
 

@@ -108,16 +108,9 @@ void CommitCoordinator::hold_if_early(AttemptId attempt,
   early_attempts_.hold_message(attempt, std::move(message), context_.runtime.get_task_time());
 }
 
-void CommitCoordinator::start_attempt(TransactionPointer transaction, Duration delay) {
-  Transaction* added = add_attempt(std::move(transaction), AttemptId{++next_attempt_});
-  if (added == nullptr) return;
-  if (delay <= 0ns) return void(try_locking(*added));
-  TWINSTORE_PROBE("coordinator.delay_failure");
-  added->stage = Stage::kDelayed;
-  context_.runtime.schedule(delay, lifetime_.bind([this, id = added->attempt] {
-    if (const auto entry = attempts_.find(id); entry != attempts_.end())
-      start_attempt(end_attempt(*entry->second));
-  }));
+void CommitCoordinator::start_attempt(TransactionPointer transaction) {
+  if (Transaction* added = add_attempt(std::move(transaction), AttemptId{++next_attempt_}))
+    try_locking(*added);
 }
 
 CommitCoordinator::Transaction* CommitCoordinator::add_attempt(TransactionPointer transaction, AttemptId id) {
@@ -378,12 +371,8 @@ void CommitCoordinator::handle_refusal(TransactionPointer transaction, wire::Vot
   if (!vote.conflicts().empty()) {
     // The check may have failed because an earlier attempt committed. Storing the failure locks the
     // transaction's names, so it finds that outcome, or keeps any other attempt from committing (C6).
-    const Duration delay = std::min<Duration>(vote.retry_delay_us() * 1us,
-                                              (transaction->request.deadline - context_.runtime.now()) / 2);
-    // The records will have changed again, so the entry node reads them for the reply.
-    if (delay > 0ns) vote.set_omits_conflict_values(true);
     transaction->failure = std::make_unique<wire::Vote>(std::move(vote));
-    return start_attempt(std::move(transaction), delay);
+    return start_attempt(std::move(transaction));
   }
   if (vote.is_overloaded()) return transaction->done(make_failed_result(make_backlog_error(vote.volume())));
   if (vote.is_lock_timeout()) transaction->locked_volume = vote.volume();
@@ -427,7 +416,7 @@ void CommitCoordinator::tick_transaction(Transaction& transaction, Time now) {
     return end_attempt(transaction)->done(make_failed_result(progress.error()));
   }
   if (transaction.stage == Stage::kWaitingForSpace) return void(try_locking(transaction));
-  if (transaction.stage != Stage::kLocking) return;
+  if (transaction.stage == Stage::kAppended) return;
   if (!has_current_owners(transaction)) {
     TWINSTORE_PROBE("coordinator.owner_changed");
     transaction.failure.reset();

@@ -32,7 +32,7 @@ class CommitCoordinator {
   [[nodiscard]] CommitLog& get_log() { return log_; }
 
  private:
-  enum class Stage : uint8_t { kDelayed, kWaitingForSpace, kLocking, kAppended };
+  enum class Stage : uint8_t { kWaitingForSpace, kLocking, kAppended };
 
   struct Part {
     VolumeId volume = 0;
@@ -80,8 +80,7 @@ class CommitCoordinator {
 
   // Returns null if the transaction is refused.
   Transaction* add_attempt(TransactionPointer transaction, AttemptId id);
-  // The attempt holds nothing during `delay`.
-  void start_attempt(TransactionPointer transaction, Duration delay = {});
+  void start_attempt(TransactionPointer transaction);
   // Returns false if the attempt must wait for space. The Locks of `locked_volumes` have been sent.
   bool try_locking(Transaction& transaction, std::span<const VolumeId> locked_volumes = {});
   // For a vote or a wound of an unknown attempt.
@@ -109,7 +108,6 @@ class CommitCoordinator {
   EarlyAttempts early_attempts_;
   // Reused, so that its buffers are allocated once.
   wire::CommitRecord record_;
-  Lifetime lifetime_;
 };
 
 wire::CommitResult make_failed_result(const Error& error);

@@ -9,7 +9,6 @@
 #include "transaction/hybrid_clock.h"
 #include "transaction/lock_table.h"
 #include "transaction/record_view.h"
-#include "transaction/retry_pacer.h"
 #include "transaction/snapshot/owner_snapshot_set.h"
 #include "transaction/volume_state.h"
 
@@ -51,7 +50,6 @@ struct OwnerContext {
   Mirror& mirror;
   VolumeState& state;
   LockTable locks;
-  RetryPacer retry_pacer;
   RecordView records;
   OwnerSnapshotSet snapshots;
   CommandLog log;

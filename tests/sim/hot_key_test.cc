@@ -72,26 +72,16 @@ TEST_F(HotKeyTest, KeyGetsAPartnerAgainOnceItIsNoLongerContended) {
   EXPECT_EQ(*pending_result_count, 6);
 }
 
-TEST_F(HotKeyTest, FailedWritersRetryInTurnWithTheCurrentVersion) {
+// A reply that waited would keep its slot in the counter window, and pass for a backlog.
+TEST_F(HotKeyTest, OT13FailedConditionsOnAHotKeyAreAnsweredAtOnce) {
   constexpr int kClientCount = 40;
   const Time end = get_scenario().get_world().now() + 1s;
   for (int index = 0; index < kClientCount; ++index)
     replace_until(get_scenario().add_client({}, index % 2), 0, end);
   ASSERT_TRUE(wait_until([&] { return finished_client_count == kClientCount; }));
-  EXPECT_GT(commit_count, 100);
-  EXPECT_LT(conflict_count, 5 * commit_count);
-}
-
-TEST_F(HotKeyTest, FailuresOnAKeyThatNobodyWritesAreNotDelayed) {
-  for (int count = 0; count < 10; ++count) ASSERT_TRUE(put_text(fmt::format("taken{}", count)));
-  run_for(2s);
-  const Time start = get_scenario().get_world().now();
-  for (int index = 0; index < 8; ++index) {
-    for (const NodeId node : get_cluster().list_nodes())
-      replace_until(get_scenario().add_client({node}), 1, start + 1ns);
-  }
-  ASSERT_TRUE(wait_until([&] { return finished_client_count == 48; }));
-  EXPECT_LT(get_scenario().get_world().now() - start, 40ms);
+  EXPECT_GT(commit_count, 50);
+  EXPECT_GT(conflict_count, commit_count);
+  EXPECT_LT(get_scenario().get_world().now() - end, 60ms);
 }
 
 // kKey has been written, and its owner receives no further decision until release_decisions().
