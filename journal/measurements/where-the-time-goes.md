@@ -178,3 +178,70 @@ So it gains at most 4%, which these runs cannot tell from noise. The last row wa
 Question: where do 24 senders leave the link idle, and what makes the tail that a quarter of the registry does not have? And what breaks with full disks, splits, a backup, reports, power loss, packet loss and a second failure at once?
 
 Second question: do the new window, the order of copies, the yielding of repairs and the restore on the nodes meet their gates at this size, in alternating runs on the same machines?
+
+The setup is the one above, with generators of 4 cores and builds without link-time optimization. Plain TCP carried 1,310 and 1,300 MB/s on the two sets of machines.
+The hypervisor withheld 14% of the mean machine in the first set, and 6 to 9% in the second. Every history passed the checker. Each row is one run.
+
+### The main job
+
+On the second set. The first four rows are of 48de08e0, except the failover, whose run of that build met a hung device.
+
+| Phase | Took | Limit | 50%; 90%; all finished, s | p50 / p99, ms: transaction; lookup | Computing; sending; disk; waiting, % | Why the last were last |
+|---|---|---|---|---|---|---|
+| Healthy | 28 ms | 10 ms | | 28 / 139; 5.4 / 40 | 6; 24; 5; 56 + 9 | Not examined; in other runs, machines with 28 to 50% withheld |
+| Failover | 0.80 s | 0.42 s | 0.78; 0.80; 0.80 | 31 / 611; 7.4 / 447 | 9; 25; 6; 53 + 9 | No tail |
+| South alone | 34 ms | 9 ms | | 34 / 170; 7.2 / 65 | 8; 24; 5; 53 + 9 | |
+| Rebuild 102 GB, twice over | 105 s | 79 s | 93; 103; 103 | 36 / 169; 7.2 / 56 | 7; 34; 12; 41 + 6 | A fault: disks were evicted 20 times. The link was 92% full until 88 s. |
+| 30,000 tx/s (a1b5367d) | 114 ms | 12.5 ms | | 114 / 355 | 13; 40; 7; 35 + 5 | The median loop is 91% awake, the last 98% |
+| Lone site of 17 nodes rebuilds 54 GB (d9943f3c) | 55 s | 37 s | | 119 / 1,144; 27 / failed (9%) | 12; 38; 13; 32 + 4 | No CPU: loops 88% awake. 77 of 160,000 transactions failed, and were not traced. |
+| Back up 100 GB (a1b5367d) | 186 s | Not known | | | 5; 17; 1; 72 + 5 | The last 60 s had half the rate |
+| Restore it (d9943f3c) | 250 s | 39 s | | | 9; 26; 10; 47 + 8 | Disks were evicted 52 times. Keyspaces ended after 72, 198 and 250 s. |
+
+### Every rebuild of an empty site
+
+The second set's rows are in the order of the runs. [The window](../decisions/congestion-window.md) tolerated a queue of some factor times the jitter.
+
+| Build | Steady link rate, MB/s | Link round trip, ms | Caught up; full redundancy, s | Against plain TCP | p50; p99 during, ms | p99 before; after |
+|---|---|---|---|---|---|---|
+| e47858ed, first set | 390 to 1,110 | 5.5 | Not noted; 143 | 1.89x | 44; 295 | 287; 527 |
+| Factor 2 | 1,245 | 11 | 80; 82 | 1.09x | 43; 156 | 69; 108 |
+| e47858ed | 900, then 1,180 | 6.4 | Not noted; 97 | 1.28x | 38; 147 | 109; 118 |
+| Factor 0 | 1,190 | 6.3 | 93; 140 | 1.82x | 35; 218 | 99; 120 |
+| Factor 1; two transactions failed | 1,220 | About 7.5 | Not noted; 141 | 1.81x | 35; 200 | 70; 91 |
+| Factor 2, with sliced ticks | 1,245 | 10 | 97; 139 | 1.80x | 39; 183 | 101; 117 |
+| 48de08e0, the final window | 1,190 | 6.5 | 100; 105 | 1.34x | 36; 169 | 139; 91 |
+| The same; real-time loops take 45% of each CPU on six machines | 1,070 | 8.5 | 113; 135 | 1.72x | 63; 365 | 154; 169 |
+
+1. **The link is full from the first seconds,** and second copies keep pace. But on the same machines the final build's one run is no faster in all than e47858ed's one run, and its p99 is no better. The gain that is shown is the start, and the pushed run below.
+2. **Stalled devices now make the tail.** From the third run on, single machines' devices stalled for 1 to 3 s with their CPUs idle, mostly in the site that had been written several times over. We infer that the hosts throttle writes.
+   Their disks were held down for 15 s and then 30 s, so three runs had 45 s without traffic. [The shorter retry](../bugs/bug-OT12-short-stall-holds-disks-down.md) came afterwards, and ran only in the pushed run.
+3. **A standing queue costs the median more than p99.** Factor 2 bought 4% of the rate with 5 ms of queue.
+4. **Sliced ticks changed nothing measurable:** the loops took 24% in user mode and 11 to 12% in the kernel before and after.
+
+### Pushed until it breaks
+
+North is cut off, loses power and returns empty. The link then loses 0.5% of its packets for 110 s. A South node is lost at 50 s, and a North node loses power at 80 s. Throughout there are 8 reports and 8 batches a second, a backup, and a split of 1,024 volumes into 4,096.
+
+| | e47858ed, first set | 2c34b1ab, second set |
+|---|---|---|
+| Data; the split | 140 GB, about half of the disks' room; finished before the failure, beside a bulk load | 102 GB; still running |
+| Link, MB/s | 200 to 600 | 450 to 1,160 |
+| North has caught up | After over 400 s, or 4x | 135 s, or 1.7x |
+| Failed transactions | 5,177 during the split and the load, 94 until the failover ended, and 7 later | None |
+| Transaction p50 / p99 in the rebuild, ms | 95 / 713 | 55 / 288 |
+| Commits checked | 1.24 million | 737,000 |
+| The backup | Finished and verified | Unfinished ([B67](../bugs/bug-B67-outcome-scan-is-slow-with-many-volumes.md)) |
+
+The machines and the data differ, so the columns do not isolate the code. The first run led to [OT11](../bugs/bug-OT11-split-stops-volumes.md), and to the end of the cluster-wide yield to last copies. The disks were never full.
+
+Unsynced writes were dropped in a run of its own, of f3540e78 on a new cluster: North lost power, then South, then both. The first two failed no transaction, with gaps of 1.1 and 0.65 s.
+After the third, all volumes served again 5 s after the restart. The 220,000 commits passed the checker.
+
+### What stands in the way
+
+| Target | Measurement |
+|---|---|
+| Rebuild within 1.1x | The window leaves 8% of the link free so as to keep no queue, and each evicted disk adds its backoff to the end. Without both, one run took 1.09x. |
+| p99 within 1.25x | On the machines, healthy p99 itself varies from 69 to 154 ms. Targets' loops wait for a core 22% of the time against 7%, with the tunnels taking 30% of the CPUs. On one quiet machine, the remaining link queue is [nearly the whole cause](../decisions/rebuild-order.md). |
+| Restore of 100 TB a day | The machines are 47% idle, their devices stall, and the last keyspace ran alone for 50 s. What the tasks wait for was not traced. |
+| 2.5x PostgreSQL | [A flat profile](../decisions/hot-key-coordination.md#what-stands-in-the-way-of-25-times-postgresql), and the stalls of one shared device. |
