@@ -29,7 +29,7 @@ At 20,000 tx/s it receives 450 to 650 MB/s. Another virtual machine's device too
 
 A quarter of the first two rows is not values, so no encoding halves them. Only logging each value once per copy would, and both ways were rejected before:
 prepares in the volumes' logs take [24 syncs](commit-log.md), and one shared log leaves [the feed, salvage and catch-up](commit-path-work.md#not-built) without their source.
-A deployment has a device for each directory, and at 20,000 tx/s each of the required 576 would write 1 MB/s.
+A deployment has a device for each directory, and at 20,000 tx/s each of the registry's 576 would write 1 MB/s.
 
 ## Changes
 

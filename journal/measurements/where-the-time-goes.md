@@ -205,9 +205,9 @@ The second set's rows are in the order of the runs. [The window](../decisions/co
 |---|---|---|---|---|---|---|
 | e47858ed, first set | 390 to 1,110 | 5.5 | Not noted; 143 | 1.89x | 44; 295 | 287; 527 |
 | Factor 2 | 1,245 | 11 | 80; 82 | 1.09x | 43; 156 | 69; 108 |
-| e47858ed | 900, then 1,180 | 6.4 | Not noted; 97 | 1.28x | 38; 147 | 109; 118 |
+| e47858ed | 900, then 1,180 | 6.4 | 92; 97 | 1.28x | 38; 147 | 109; 118 |
 | Factor 0 | 1,190 | 6.3 | 93; 140 | 1.82x | 35; 218 | 99; 120 |
-| Factor 1; two transactions failed | 1,220 | About 7.5 | Not noted; 141 | 1.81x | 35; 200 | 70; 91 |
+| Factor 1; two transactions failed | 1,220 | About 7.5 | 89; 141 | 1.81x | 35; 200 | 70; 91 |
 | Factor 2, with sliced ticks | 1,245 | 10 | 97; 139 | 1.80x | 39; 183 | 101; 117 |
 | 48de08e0, the final window | 1,190 | 6.5 | 100; 105 | 1.34x | 36; 169 | 139; 91 |
 | The same; real-time loops take 45% of each CPU on six machines | 1,070 | 8.5 | 113; 135 | 1.72x | 63; 365 | 154; 169 |

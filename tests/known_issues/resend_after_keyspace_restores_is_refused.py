@@ -1,4 +1,4 @@
-"""A backup is restored keyspace by keyspace into a new cluster, and the second keyspace is added after the first restore.
+"""A backup is restored keyspace by keyspace into a new cluster, which adds the second after the first restore.
 
 All writes of the transaction are then in effect, so its resend must get the original reply. With --control, the
 keyspace is added before the first restore.
