@@ -201,15 +201,6 @@ class DirectoryStore final : public DiskStore {
     reservations_.update_budget(log_.get_reserved_bytes() + cells_.get_backlog_bytes());
   }
 
-  // The log gives up old entries before the disk refuses deletions for their space.
-  [[nodiscard]] uint64_t get_max_log_bytes() const {
-    const uint64_t deficit_bytes = get_budget().get_deficit(SpaceUse::kGrowth);
-    if (deficit_bytes == 0) return UINT64_MAX;
-    uint64_t log_bytes = 0;
-    for (const auto& [segment, size] : log_.get_catalog().segment_ends) log_bytes += size;
-    return log_bytes - std::min(log_bytes, deficit_bytes);
-  }
-
   [[nodiscard]] DiskSpace get_space() const {
     const uint64_t used_bytes = options_.disk->get_used_bytes();
     return {.used_bytes = used_bytes, .free_bytes = std::max(get_capacity_bytes(), used_bytes) - used_bytes};
@@ -220,7 +211,8 @@ class DirectoryStore final : public DiskStore {
     const uint64_t retention_bytes = options_.log_retention_bytes != 0
                                          ? options_.log_retention_bytes
                                          : std::min(get_capacity_bytes() / 10, kMaxDefaultRetentionBytes);
-    log_.run_maintenance(std::min(retention_bytes, get_max_log_bytes()));
+    // The log gives up old entries before the disk refuses deletions for their space.
+    log_.run_maintenance(retention_bytes, get_budget().get_deficit(SpaceUse::kGrowth));
     value_log_.run_maintenance(
         std::min(retention_bytes, get_space().free_bytes / kFreeBytesPerRetainedValueByte));
     log_.compact_segments(std::min(options_.reclaim_interval, kSegmentCompactionDelay),

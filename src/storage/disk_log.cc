@@ -21,6 +21,10 @@ constexpr int kMaxRecycledCount = 2;
 constexpr size_t kMaxCompactingCount = 8;
 // By then a commit log's entries in a sealed segment are applied, and its other members have them.
 constexpr Duration kGroupingDelay = 5s;
+// A segment with more padding than this fraction of it is rewritten (journal/decisions/log-block-rewrite.md).
+constexpr uint64_t kSegmentBytesPerPaddingByte = 4;
+// Padding that awaits its rewrite may take the log to this multiple of the retention.
+constexpr uint64_t kMaxBytesPerRetainedByte = 2;
 constexpr Duration kReaderCacheTimeout = 30s;
 // The latest write has this fraction of the weight in a moving average.
 constexpr int kAverageDivisor = 8;
@@ -173,6 +177,8 @@ void DiskLog::start_write() {
       [this, shared, callbacks = std::move(frame_group.callbacks)](FrameWrite write) mutable {
         LogFrame& frame = shared->first;
         frame.end_offset = write.end_offset;
+        const uint64_t previous_end = catalog_.segment_ends.rbegin()->second;
+        padding_bytes_[writer_->get_id()] += align_up(previous_end) - previous_end;
         catalog_.apply_frame(writer_->get_id(), frame);
         for (const LogRecord& record : frame.records) {
           if (record.type == RecordType::kRemoval) pending_removals_.extract(record.volume);
@@ -199,7 +205,7 @@ void DiskLog::finish_write(std::vector<Task> callbacks) {
 
 // A full segment keeps growing until its successor is ready, so no write waits for one.
 void DiskLog::rotate_segment(size_t frame_bytes) {
-  const uint64_t end_offset = catalog_.segment_ends.rbegin()->second + frame_bytes;
+  const uint64_t end_offset = align_up(catalog_.segment_ends.rbegin()->second) + frame_bytes;
   if (spare_writer_ && end_offset + kFrameHeaderBytes > writer_->get_frame_limit()) {
     seal_segment(std::exchange(writer_, std::exchange(spare_writer_, nullptr)));
     catalog_.segment_ends[writer_->get_id()] = kFirstFrameOffset;
@@ -231,11 +237,14 @@ void DiskLog::rotate_segment(size_t frame_bytes) {
 // A segment is removed or rewritten only after a manifest, which waits behind this in the same queue.
 void DiskLog::seal_segment(std::shared_ptr<SegmentWriter> writer) {
   const SegmentId segment = writer->get_id();
+  const bool is_padded =
+      get_padding_bytes(segment) > catalog_.segment_ends.at(segment) / kSegmentBytesPerPaddingByte;
   executor_.execute(
       maintenance_queue_, WorkClass::kBatch,
       [&disk = disk_, writer = std::move(writer)] { return writer->seal(disk); },
-      [this, segment](bool is_fragmented) {
-        if (is_fragmented) fragmented_segments_[segment] = executor_.get_runtime().now() + kGroupingDelay;
+      [this, segment, is_padded](bool is_fragmented) {
+        if (!is_fragmented && !is_padded) return void(padding_bytes_.erase(segment));
+        fragmented_segments_[segment] = executor_.get_runtime().now() + kGroupingDelay;
       });
 }
 
@@ -273,8 +282,14 @@ void DiskLog::read_log(VolumeId volume, LogRun run, size_t max_bytes, WorkClass 
       });
 }
 
-void DiskLog::run_maintenance(uint64_t retention_bytes) {
-  retention_bytes_ = retention_bytes;
+void DiskLog::run_maintenance(uint64_t retention_bytes, uint64_t deficit_bytes) {
+  max_bytes_ = kMaxBytesPerRetainedByte * retention_bytes;
+  if (deficit_bytes != 0) {
+    uint64_t log_bytes = 0;
+    for (const auto& [segment, size] : catalog_.segment_ends) log_bytes += size;
+    max_bytes_ = std::min(max_bytes_, log_bytes - std::min(log_bytes, deficit_bytes));
+  }
+  retention_bytes_ = std::min(retention_bytes, max_bytes_);
   if (std::exchange(last_maintenance_sequence_, catalog_.sequence) == catalog_.sequence) probe_device();
   write_checkpoint();
   if (last_read_time_ && executor_.get_runtime().now() - *last_read_time_ > kReaderCacheTimeout) {
@@ -303,9 +318,12 @@ void DiskLog::probe_device() {
 std::set<SegmentId> DiskLog::select_trimmed_segments() {
   std::set<SegmentId> segments;
   uint64_t newer_bytes = 0;
+  uint64_t newer_padding_bytes = 0;
   for (auto item = catalog_.segment_ends.rbegin(); item != catalog_.segment_ends.rend(); ++item) {
-    if (newer_bytes > retention_bytes_) segments.insert(item->first);
+    if (newer_bytes - newer_padding_bytes > retention_bytes_ || newer_bytes > max_bytes_)
+      segments.insert(item->first);
     newer_bytes += item->second;
+    newer_padding_bytes += get_padding_bytes(item->first);
   }
 
   const SegmentId last_candidate = segments.empty() ? 0 : *segments.rbegin();
@@ -363,7 +381,10 @@ void DiskLog::write_checkpoint() {
   const std::set<SegmentId> trimmed = select_trimmed_segments();
   if (trimmed.empty() && !is_manifest_stale_) return;
   std::map<SegmentId, uint64_t> trimmed_sizes;
-  for (const SegmentId segment : trimmed) trimmed_sizes[segment] = catalog_.segment_ends.at(segment);
+  for (const SegmentId segment : trimmed) {
+    trimmed_sizes[segment] = catalog_.segment_ends.at(segment);
+    padding_bytes_.erase(segment);
+  }
   catalog_.remove_segments(trimmed);
   write_manifest([this, trimmed_sizes] {
     for (const auto& [segment, size] : trimmed_sizes) remove_segment(segment, size);
@@ -406,10 +427,26 @@ void DiskLog::select_pinned_segments(Duration delay, SegmentId excluded_segment)
 void DiskLog::select_fragmented_segment(SegmentId excluded_segment) {
   std::erase_if(fragmented_segments_,
                 [this](const auto& item) { return !catalog_.segment_ends.contains(item.first); });
+  uint64_t padding_bytes = 0;
+  for (const auto& [segment, time] : fragmented_segments_) padding_bytes += get_padding_bytes(segment);
+  const bool is_urgent = padding_bytes > retention_bytes_ / kMinRetainedSegmentCount;
   const auto due = std::ranges::find_if(fragmented_segments_, [&](const auto& item) {
-    return item.first != excluded_segment && item.second <= executor_.get_runtime().now();
+    return item.first != excluded_segment && (is_urgent || item.second <= executor_.get_runtime().now());
   });
-  if (due != fragmented_segments_.end()) compacting_segments_.insert(fragmented_segments_.extract(due).key());
+  if (due == fragmented_segments_.end()) return;
+  const SegmentId segment = fragmented_segments_.extract(due).key();
+  compacting_segments_.insert(segment);
+  // The previous segment takes the space of the padding, or a quiet disk would retain many small segments.
+  const auto previous = std::make_reverse_iterator(catalog_.segment_ends.find(segment));
+  if (previous != catalog_.segment_ends.rend() && previous->first != excluded_segment &&
+      !pinned_segments_.contains(previous->first) &&
+      previous->second <= kFirstFrameOffset + get_padding_bytes(segment))
+    compacting_segments_.insert(previous->first);
+}
+
+uint64_t DiskLog::get_padding_bytes(SegmentId segment) const {
+  const auto entry = padding_bytes_.find(segment);
+  return entry == padding_bytes_.end() ? 0 : entry->second;
 }
 
 // The manifest drops the applied runs first. It then describes both the old file and the new one.
@@ -428,18 +465,22 @@ void DiskLog::compact_segments(Duration delay, SegmentId excluded_segment) {
     });
   }
   // The new files must have the entries of this manifest, even of a volume that is removed meanwhile.
-  std::map<SegmentId, LogCatalog> retained;
+  CompactionInputs retained;
   for (const SegmentId segment : compacting_segments_) retained[segment] = catalog_.select_segment(segment);
   write_manifest([this, goal, retained = std::move(retained)] {
-    for (const auto& [segment, catalog] : retained) rewrite_segment(segment, catalog, goal);
+    if (goal == CompactionGoal::kGroupEntries) return rewrite_segments(retained, goal);
+    for (const auto& input : retained) rewrite_segments({input}, goal);
   });
 }
 
-void DiskLog::rewrite_segment(SegmentId segment, LogCatalog retained, CompactionGoal goal) {
-  const auto install_file = [this, segment](std::optional<uint64_t> end_offset) {
+void DiskLog::rewrite_segments(CompactionInputs inputs, CompactionGoal goal) {
+  std::set<SegmentId> segments;
+  for (const auto& [segment, retained] : inputs) segments.insert(segment);
+  const auto install_file = [this, segments](std::optional<uint64_t> end_offset) {
+    const SegmentId segment = *segments.rbegin();
     // Without space, the next attempt follows after the delay.
     if (!end_offset) pinned_segments_.erase(segment);
-    if (end_offset.value_or(0) == 0) return void(compacting_segments_.erase(segment));
+    if (end_offset.value_or(0) == 0) return finish_rewrite(segments, 0);
     // Like a removal, it runs after every queued read of a dropped entry.
     executor_.execute(
         read_queue_, WorkClass::kScrub,
@@ -447,19 +488,31 @@ void DiskLog::rewrite_segment(SegmentId segment, LogCatalog retained, Compaction
           reader->evict_index(segment);
           return install_compacted_segment(disk, segment);
         },
-        [this, segment, end_offset = end_offset.value_or(0)] {
-          compacting_segments_.erase(segment);
-          fragmented_segments_.erase(segment);
-          catalog_.segment_ends.at(segment) = end_offset;
-          is_manifest_stale_ = true;
-        });
+        [this, segments, end_offset = end_offset.value_or(0)] { finish_rewrite(segments, end_offset); });
   };
   executor_.execute(
       compaction_queue_, WorkClass::kScrub,
-      [&disk = disk_, segment, goal, retained = std::move(retained)] {
-        return write_compacted_segment(disk, segment, retained, goal);
+      [&disk = disk_, goal, inputs = std::move(inputs)] {
+        return write_compacted_segment(disk, inputs, goal);
       },
       install_file);
+}
+
+// `end_offset` is that of the file that has replaced the last of `segments`, or 0 if none has.
+void DiskLog::finish_rewrite(const std::set<SegmentId>& segments, uint64_t end_offset) {
+  for (const SegmentId segment : segments) {
+    compacting_segments_.erase(segment);
+    padding_bytes_.erase(segment);
+    if (end_offset != 0) fragmented_segments_.erase(segment);
+  }
+  if (end_offset == 0) return;
+  catalog_.segment_ends.at(*segments.rbegin()) = end_offset;
+  is_manifest_stale_ = true;
+  if (segments.size() == 1) return;
+  const SegmentId previous = *segments.begin();
+  const uint64_t size = catalog_.segment_ends.at(previous);
+  catalog_.merge_into_successor(previous);
+  write_manifest([this, previous, size] { remove_segment(previous, size); });
 }
 
 void DiskLog::remove_segment(SegmentId segment, uint64_t size) {

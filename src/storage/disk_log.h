@@ -36,10 +36,11 @@ class DiskLog {
   [[nodiscard]] uint64_t get_reserved_bytes() const {
     return backlog_bytes_ + (spare_writer_ || recycled_count_ != 0 ? 0 : get_full_segment_bytes());
   }
-  // Call periodically. Probes the device if the log was idle since the last call, and trims.
-  void run_maintenance(uint64_t retention_bytes);
+  // Call periodically. Probes the device if the log was idle since the last call, and trims to
+  // `retention_bytes`, or further if that frees less than `deficit_bytes`.
+  void run_maintenance(uint64_t retention_bytes, uint64_t deficit_bytes);
   // Call periodically. Frees the applied entries of the segments that unapplied ones have kept beyond the
-  // retention for `delay`, and groups the entries of fragmented segments by volume. Skips `excluded_segment`.
+  // retention for `delay`, and rewrites the segments that are fragmented or padded. Skips `excluded_segment`.
   void compact_segments(Duration delay, SegmentId excluded_segment);
   // Sets the write counter, stall, evidence age, sync latency and the log's queue delay.
   [[nodiscard]] DiskHealth get_health() const;
@@ -85,7 +86,9 @@ class DiskLog {
   void write_manifest(Task on_durable);
   void select_pinned_segments(Duration delay, SegmentId excluded_segment);
   void select_fragmented_segment(SegmentId excluded_segment);
-  void rewrite_segment(SegmentId segment, LogCatalog retained, CompactionGoal goal);
+  [[nodiscard]] uint64_t get_padding_bytes(SegmentId segment) const;
+  void rewrite_segments(CompactionInputs inputs, CompactionGoal goal);
+  void finish_rewrite(const std::set<SegmentId>& segments, uint64_t end_offset);
   void remove_segment(SegmentId segment, uint64_t size);
   [[nodiscard]] uint64_t get_full_segment_bytes() const;
 
@@ -111,6 +114,8 @@ class DiskLog {
   // Sealed segments whose entries should be grouped by volume, with the earliest time for that.
   std::map<SegmentId, Time> fragmented_segments_;
   std::set<SegmentId> compacting_segments_;
+  // The bytes between the frames of the open segment, and of those that a rewrite will pack.
+  std::map<SegmentId, uint64_t> padding_bytes_;
 
   // Waiting to be written. A frame takes the first of each, so a commit log never waits for a backlog of
   // other volumes.
@@ -135,6 +140,8 @@ class DiskLog {
   std::multiset<VolumeId> pending_removals_;
 
   uint64_t retention_bytes_ = UINT64_MAX;
+  // The retention does not count `padding_bytes_`, but this limit does.
+  uint64_t max_bytes_ = UINT64_MAX;
   uint64_t marked_sequence_;
   uint64_t last_maintenance_sequence_;
   // A segment was started, or its end offset, which locates its index, has changed by a rewrite.

@@ -113,6 +113,22 @@ void LogCatalog::remove_segments(const std::set<SegmentId>& segments) {
   }
 }
 
+void LogCatalog::merge_into_successor(SegmentId predecessor) {
+  const SegmentId successor = segment_ends.upper_bound(predecessor)->first;
+  segment_ends.erase(predecessor);
+  for (auto& [id, volume] : volumes) {
+    for (auto [segment, run] : std::exchange(volume.runs, {})) {
+      if (segment == predecessor) segment = successor;
+      SegmentRun* last = volume.runs.empty() ? nullptr : &volume.runs.back();
+      if (last != nullptr && last->segment == segment && can_extend(last->run, run.epoch, run.first)) {
+        last->run.last = std::max(last->run.last, run.last);
+      } else {
+        volume.runs.push_back({segment, run});
+      }
+    }
+  }
+}
+
 std::vector<LogRun> LogCatalog::get_runs(VolumeId volume) const {
   const auto found = volumes.find(volume);
   if (found == volumes.end()) return {};

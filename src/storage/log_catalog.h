@@ -42,6 +42,8 @@ struct LogCatalog {
   // Applies only the frame's entries.
   void add_entries(SegmentId segment, const LogFrame& frame);
   void remove_segments(const std::set<SegmentId>& segments);
+  // Moves the runs of `predecessor` to the next segment, and removes it.
+  void merge_into_successor(SegmentId predecessor);
   void remove_entries(VolumeId volume, LogRun range);
   // Removes those entries of `segment` that `readable` lacks, and returns their volumes.
   std::set<VolumeId> remove_unreadable_entries(SegmentId segment, const LogCatalog& readable);

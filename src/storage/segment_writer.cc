@@ -56,9 +56,6 @@ Result<std::shared_ptr<SegmentWriter>> SegmentWriter::open(Disk& disk, SegmentId
   TWINSTORE_TRY_IO(file);
   const auto salt = read_segment_salt(**file, segment);
   TWINSTORE_TRY_IO(salt);
-  auto tail = read_range_twice(**file, align_down(end_offset), end_offset);
-  TWINSTORE_TRY_IO(tail);
-  tail->resize(end_offset % kBlockBytes);
 
   auto writer = std::make_shared<SegmentWriter>();
   writer->id_ = segment;
@@ -66,24 +63,21 @@ Result<std::shared_ptr<SegmentWriter>> SegmentWriter::open(Disk& disk, SegmentId
   writer->file_ = std::move(*file);
   writer->salt_ = *salt;
   writer->end_offset_ = end_offset;
-  writer->tail_ = std::move(*tail);
   if (end_offset == kFirstFrameOffset) writer->extents_.emplace();
   return writer;
 }
 
 Result<uint64_t> SegmentWriter::write_frame(uint64_t sequence, std::span<const LogRecord> records) {
-  const size_t used_size = tail_.size() + get_frame_size(records);
-  const AlignedBuffer buffer(used_size);
-  char* const frame = std::ranges::copy(tail_, buffer.data()).out;
-  encode_frame(frame, salt_, end_offset_, sequence, records);
-  if (extents_) add_extents(*extents_, IndexScope::kRecordVolumes, frame, end_offset_, records);
-  if (extents_ && extents_->size() > std::max(initial_size_, end_offset_ + used_size) / kMinMeanExtentBytes)
+  const uint64_t offset = align_up(end_offset_);
+  const size_t frame_size = get_frame_size(records);
+  const AlignedBuffer buffer(frame_size);
+  encode_frame(buffer.data(), salt_, offset, sequence, records);
+  if (extents_) add_extents(*extents_, IndexScope::kRecordVolumes, buffer.data(), offset, records);
+  if (extents_ && extents_->size() > std::max(initial_size_, offset + frame_size) / kMinMeanExtentBytes)
     extents_.reset();
-  std::ranges::fill(buffer.get_span().subspan(used_size), 0);
-  const uint64_t offset = align_down(end_offset_);
+  std::ranges::fill(buffer.get_span().subspan(frame_size), 0);
   TWINSTORE_TRY_IO(file_->write_synced(offset, {buffer.data(), buffer.size()}));
-  end_offset_ = offset + used_size;
-  tail_.assign(buffer.data() + align_down(used_size), used_size % kBlockBytes);
+  end_offset_ = offset + frame_size;
   return end_offset_;
 }
 

@@ -20,7 +20,8 @@ class SegmentWriter {
   // Continues an existing segment after the frame that ends at `end_offset`.
   static Result<std::shared_ptr<SegmentWriter>> open(Disk& disk, SegmentId segment, uint64_t end_offset);
 
-  // Writes and syncs one frame, growing the file if necessary. Returns the frame's end offset.
+  // Writes and syncs one frame, growing the file if necessary. Returns the frame's end offset. The frame
+  // starts a new block, so a power loss that destroys the blocks being written cannot reach an earlier frame.
   Result<uint64_t> write_frame(uint64_t sequence, std::span<const LogRecord> records);
   // Lets recovery tell damage to frames up to `sequence` from a torn tail.
   Result<> write_sync_mark(uint64_t sequence);
@@ -43,8 +44,6 @@ class SegmentWriter {
   std::unique_ptr<DiskFile> file_;
   uint64_t salt_ = 0;
   uint64_t end_offset_ = 0;
-  // The bytes of the last, partly filled block, which the next write repeats unchanged.
-  std::string tail_;
   // Absent if the segment had frames when it was opened, or has so many extents that it is certainly
   // fragmented.
   std::optional<std::vector<LogExtent>> extents_;

@@ -120,7 +120,7 @@ class SegmentIndexTest : public testing::Test {
     records.reserve(payloads.size());
     for (size_t index = 0; index < payloads.size(); ++index)
       records.push_back({RecordType::kEntry, 1, 1, first + index, payloads.substr(index, 1)});
-    return std::exchange(end_offset_, writer_->write_frame(++sequence_, records).value());
+    return align_up(std::exchange(end_offset_, writer_->write_frame(++sequence_, records).value()));
   }
 
   std::string read_entries(LogIndex first, LogIndex last, size_t max_bytes = SIZE_MAX) {

@@ -52,10 +52,15 @@ class ValueLogTest : public StoreFixture {
   }
 
   void expect_entries(LogIndex first, LogIndex last) {
-    const std::vector<LogEntry> entries = read_run(kVolume, {1, first, last});
-    ASSERT_EQ(entries.size(), last - first + 1);
-    for (const LogEntry& entry : entries)
-      EXPECT_TRUE(*entry.payload == *make_entry(entry.index).payload) << entry.index;
+    // A read ends with its segment.
+    for (LogIndex index = first; index <= last;) {
+      const std::vector<LogEntry> entries = read_run(kVolume, {1, index, last});
+      ASSERT_FALSE(entries.empty()) << index;
+      for (const LogEntry& entry : entries) {
+        ASSERT_EQ(entry.index, index++);
+        EXPECT_TRUE(*entry.payload == *make_entry(entry.index).payload) << entry.index;
+      }
+    }
   }
 
   void expect_cells(uint64_t first, uint64_t last, uint32_t generation = 0) {
