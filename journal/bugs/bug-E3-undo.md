@@ -23,11 +23,9 @@ its sum, or all are adds that returned none. Any other record is listed, unless 
 **The last race.** A put that the feed had not shown when a batch committed, about the last 0.1 s, had the job's adds subtracted from it. With some thousand puts a second, a model-written script got 77 and 100 wrong records of 20,000.
 A version condition on every subtraction would never succeed on a ledger that counters add to. So the first subtraction has one. If it fails and the longer history shows only adds, the second has none.
 
-**Remains.** Both cases are listed as `needs_check`, and need a write within that 0.1 s:
+That left two cases, which no version shows: an overwrite among others' adds, and the creation and deletion of a record that the job had deleted. With 4,000 records of each kind, a model-written script got up to 73 and 126 wrong ones.
+The undo now sends the version up to which it has read the feed, and [the owners know the later overwrites](../decisions/undo-overwrites.md). `needs_check` remains for a command or a node of 0.3.0.
 
-- A put, a delete or an add with `returnValue` on a record to which another add has just made the first subtraction fail. Excluding it needs a condition that ignores adds, and so a second version in every integer's cell.
-- The creation and deletion of a record that the job deleted. An absent record has no version.
-
-**Tests.** `UndoPlanTest`, with a model of jobs, undos, restores, interruptions and expiry over 50,000 seeds (2,000,000 once); the undo tests and `ExpiryTest` in `tests/api/test_continuous_backup.py`; `tests/regression/undo_damages_concurrent_put.py`.
+**Tests.** `UndoPlanTest`, with a model of jobs, undos, restores, interruptions and expiry over 50,000 seeds (2,000,000 once); the undo tests and `ExpiryTest` in `tests/api/test_continuous_backup.py`; `UndoCommitTest`; `undo_damages_concurrent_put.py` and `undo_damages_write_among_adds.py` in `tests/regression/`.
 
 **Cost.** A second pass over the job's keys, a third if others are adding to one, a feed read per batch, and more listed records. Undos in one keyspace take turns. The `undo` command of 0.2.0 is refused.

@@ -270,7 +270,7 @@ class JobUndo {
   Result<> complete_history() {
     return read_live_changes(std::bind_front(&JobUndo::add_live_change, this))
         .and_then([&](Timestamp version) {
-          history_version_ = version;
+          history_version_ = feed_version_ = version;
           return list_restores();
         })
         .map([&](const v1::ListRestoresResponse& list) {
@@ -385,13 +385,14 @@ class JobUndo {
       condition.set_version(plan.expected_version);
     }
     request.set_undo_version(fence_version_);
+    request.set_undo_feed_version(feed_version_);
     const std::string nonce = client_.generate_transaction_id();
     request.set_transaction_id(job_.format_undo_id(XXH3_64bits(nonce.data(), nonce.size())));
     return request;
   }
 
   // No condition detects a put between others' adds, or a put and a delete of an absent record. The feed
-  // shows nearly all of them in time, and the next pass finds the rest.
+  // shows those up to `feed_version_`, and the owners know the later ones.
   Result<> commit_batch() {
     batch_bytes_ = 0;
     std::vector<UndoPlan> plans = std::exchange(batch_, {});
@@ -404,6 +405,7 @@ class JobUndo {
             return page.is_caught_up() || std::chrono::steady_clock::now() >= deadline;
           });
       if (!read) return tl::unexpected(read.error());
+      feed_version_ = std::max(feed_version_, *read);
       next_feed_read_time_ = std::chrono::steady_clock::now() + kMinFeedReadInterval;
     }
     std::erase_if(plans, [&](const UndoPlan& plan) {
@@ -472,6 +474,8 @@ class JobUndo {
   std::string token_;
   // The history has every change up to this version.
   Timestamp history_version_ = 0;
+  // At least `history_version_`. Each KeyState has every change up to this version.
+  Timestamp feed_version_ = 0;
   Timestamp last_commit_version_ = 0;
   bool may_have_committed_ = false;
   bool is_job_absent_ = false;

@@ -26,7 +26,7 @@ enum class UndoResult : uint8_t {
   kAlreadyReverted,
   // Another transaction or a restore has written it since, or it has issued numbers. It is left as it is.
   kChanged,
-  // Another transaction wrote it between an undo's plan and its commit.
+  // Another transaction wrote it between an undo's plan and its commit, which release 0.3.0 allows.
   kNeedsCheck,
 };
 

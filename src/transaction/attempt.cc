@@ -50,7 +50,7 @@ Attempt::Attempt(OwnerContext& owner, CommitWriter& writer, Listener& listener, 
       listener_(listener),
       coordinator_(coordinator),
       lock_(std::move(lock)),
-      records_(owner.records, lock_),
+      records_(owner.records, owner.overwrites, lock_),
       start_time_(owner.node.runtime.get_task_time()),
       queried_tenure_{lock_.log_tenure()} {
   rank = {lock_.is_promoted() ? static_cast<uint32_t>(WorkClass::kCounter) : lock_.priority(), lock_.age(),

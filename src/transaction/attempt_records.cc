@@ -85,12 +85,9 @@ void AttemptRecords::check(Task done) {
     if (condition.kind != RecordOperation::Kind::kCondition) continue;
     if (!ranges_.empty()) condition_keys_.push_back(condition.key);
     ++pending_load_count_;
-    view_.read_head(condition.key, lifetime_.bind([this, condition](const RecordHead& head) {
-      check_condition(condition, head);
-      finish_load();
-    }),
-                    lifetime_.make_token());
+    load_condition(condition);
   }
+  if (lock_.undo_feed_version() != 0) check_undo_overwrites();
   std::ranges::sort(condition_keys_);
   for (const KeyRange& range : ranges_) {
     ++pending_load_count_;
@@ -106,6 +103,29 @@ void AttemptRecords::check(Task done) {
                lifetime_.make_token());
   }
   finish_load();
+}
+
+void AttemptRecords::load_condition(const RecordOperation& condition) {
+  view_.read_head(condition.key, lifetime_.bind([this, condition](const RecordHead& head) {
+    check_condition(condition, head);
+    finish_load();
+  }),
+                  lifetime_.make_token());
+}
+
+void AttemptRecords::check_undo_overwrites() {
+  absl::flat_hash_set<std::string_view> versioned_keys;
+  for (const RecordOperation& condition : decode_operations(lock_.conditions())) {
+    if (condition.version != 0) versioned_keys.insert(condition.key);
+  }
+  for (const RecordOperation& mutation : decode_operations(lock_.mutations())) {
+    if (versioned_keys.contains(mutation.key) ||
+        !overwrites_.may_have_overwrite(mutation.key, lock_.undo_feed_version()))
+      continue;
+    ++pending_load_count_;
+    // No record has this version, so the key becomes a conflict.
+    load_condition({.kind = RecordOperation::Kind::kCondition, .key = mutation.key, .version = UINT64_MAX});
+  }
 }
 
 // It reads at most the keys that have conditions and one more, whatever the size of the range.

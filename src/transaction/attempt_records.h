@@ -1,6 +1,7 @@
 #pragma once
 
 #include "transaction/lock_table.h"
+#include "transaction/overwrite_tracker.h"
 #include "transaction/record_operation.h"
 #include "transaction/record_view.h"
 
@@ -11,7 +12,8 @@ namespace twinstore {
 class AttemptRecords {
  public:
   // `lock` outlives this object.
-  AttemptRecords(RecordView& view, const wire::Lock& lock) : view_(view), lock_(lock) {}
+  AttemptRecords(RecordView& view, OverwriteTracker& overwrites, const wire::Lock& lock)
+      : view_(view), overwrites_(overwrites), lock_(lock) {}
 
   // Needs no lock. Returns a refusal if a key that `locks` has in use is cached with a version above that of
   // its condition. No undecided write can satisfy such a condition (H2).
@@ -34,6 +36,9 @@ class AttemptRecords {
 
  private:
   [[nodiscard]] bool needs_busy_disk() const;
+  // Ends with finish_load().
+  void load_condition(const RecordOperation& condition);
+  void check_undo_overwrites();
   void check_condition(const RecordOperation& condition, const RecordHead& head);
   // Ends with finish_load().
   void check_range(const KeyRange& range);
@@ -44,6 +49,7 @@ class AttemptRecords {
   wire::Vote& get_refusal();
 
   RecordView& view_;
+  OverwriteTracker& overwrites_;
   const wire::Lock& lock_;
   absl::InlinedVector<RecordOperation, 1> adds_;
   absl::InlinedVector<std::string, 2> outcome_keys_;

@@ -27,6 +27,7 @@ void CommitWriter::log_commit(wire::Commit&& commit, Task on_applied) {
       owner_.vote_timestamps.empty() ? 1 : commit.timestamp() - *owner_.vote_timestamps.begin());
   owner_.max_logged_timestamp = std::max(owner_.max_logged_timestamp, commit.timestamp());
   commit.set_earlier_commit_offset(owner_.max_logged_timestamp - commit.timestamp());
+  owner_.overwrites.record_commit(commit.mutations(), commit.timestamp());
   owner_.records.add_sums(commit);
   if (logged_.empty()) progress_time_ = owner_.node.runtime.get_task_time();
   logged_bytes_ += estimate_bytes(commit);

@@ -8,6 +8,7 @@
 #include "transaction/durability_tracker.h"
 #include "transaction/hybrid_clock.h"
 #include "transaction/lock_table.h"
+#include "transaction/overwrite_tracker.h"
 #include "transaction/record_view.h"
 #include "transaction/snapshot/owner_snapshot_set.h"
 #include "transaction/volume_state.h"
@@ -58,6 +59,7 @@ struct OwnerContext {
   absl::btree_set<Timestamp> vote_timestamps;
   // No logged commit has a higher timestamp.
   Timestamp max_logged_timestamp = state.get_max_timestamp();
+  OverwriteTracker overwrites{node.runtime, max_logged_timestamp};
   // Set before the takeover, when `records` may lack writes. It calls its argument at most once, with whether
   // they lack none.
   std::function<void(std::function<void(bool)>)> confirm_records;

@@ -161,6 +161,7 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
   const std::string& id = request.transaction_id();
   if (!options.names.empty()) {
     if (request.undo_version() != 0) {
+      for (wire::Lock& part : *plan.mutable_parts()) part.set_undo_feed_version(request.undo_feed_version());
       const OutcomeCellId fence{std::string(get_keyspace_name(request.mutations(0).key())),
                                 std::string(kUndoFenceId)};
       add_undo_fence(request.undo_version(), get_part(find_outcome_volume(map, fence)));

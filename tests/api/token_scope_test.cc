@@ -67,6 +67,8 @@ std::set<std::string> list_keyless_fields() {
           "AuditTransferRequest.subject", "CommitRequest.attempt", "CommitRequest.is_bulk_load",
           "CommitRequest.requires_same_conditions", "CommitRequest.resend_may_change_conditions",
           "CommitRequest.round_number",
+          // It is ignored without undo_version.
+          "CommitRequest.undo_feed_version",
           // It adds only the names of keyspaces that the token may write whole.
           "CommitRequest.uses_keyspace_names", "Condition.end_key", "Condition.start_key",
           "Condition.version", "GetRequest.nearest_copy", "GetStatusRequest.omit_volumes",

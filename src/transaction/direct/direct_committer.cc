@@ -125,7 +125,7 @@ class DirectCommitter::Call final : public LockRequest {
   const CallId id_;
   wire::TransactionPlan plan_;
   wire::Lock& lock_;
-  AttemptRecords records_{owner_.records, lock_};
+  AttemptRecords records_{owner_.records, owner_.overwrites, lock_};
   const Time lock_deadline_;
   Stage stage_ = Stage::kWaitingForCredit;
   Lifetime lifetime_;
