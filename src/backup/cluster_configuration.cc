@@ -156,7 +156,11 @@ Result<> ConfigurationRestorer::restore_tokens(const KeyRange& range, const std:
     v1::CreateTokenRequest request;
     *request.mutable_token() = describe_token(saved);
     request.set_hash(saved.hash());
-    if (Result<> created = apply_change("CreateToken", request); !created) return created;
+    const auto created = client_.call_admin<v1::ChangeResponse>("CreateToken", request, options_);
+    if (!created && created.error().code != ErrorCode::kAlreadyExists) return tl::unexpected(created.error());
+    report_notice_(created
+                       ? created->description()
+                       : fmt::format("token {} is not restored: {}", saved.name(), created.error().message));
   }
   return {};
 }

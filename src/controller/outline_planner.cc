@@ -175,6 +175,7 @@ std::string merge_tokens(const ClusterMap& map, const wire::ClusterSettings& los
              event.message().substr(0, event.message().find(':')).ends_with(" token " + token.name());
     });
   };
+  for (const uint64_t hash : lost_settings.revoked_token_hashes()) record_revoked_hash(hash, settings);
   settings.clear_tokens();
   for (const wire::TokenInfo& token : lost_settings.tokens()) {
     if (!is_changed_since_recovery(token)) *settings.add_tokens() = token;

@@ -9,11 +9,13 @@
 #include "common/text.h"
 #include "common/utc_time.h"
 #include "controller/admin_checks.h"
+#include "storage/encoding.h"
 
 namespace twinstore {
 namespace {
 
 constexpr int kMaxTokenCount = 2048;
+constexpr int kMaxRevokedHashCount = 2 * kMaxTokenCount;
 constexpr size_t kTokenHashBytes = 32;
 // Of one token's prefixes together. All tokens are in one row of the cluster map.
 constexpr size_t kMaxPrefixBytes = 256;
@@ -58,7 +60,16 @@ std::string describe_creation(const v1::Token& token) {
   return text;
 }
 
+uint64_t truncate_hash(std::string_view hash) { return ByteReader(hash).read_integer<uint64_t>(); }
+
 }  // namespace
+
+void record_revoked_hash(uint64_t truncated_hash, wire::ClusterSettings& settings) {
+  auto& hashes = *settings.mutable_revoked_token_hashes();
+  if (std::ranges::count(hashes, truncated_hash) > 0) return;
+  if (hashes.size() == kMaxRevokedHashCount) hashes.erase(hashes.begin());
+  hashes.Add(truncated_hash);
+}
 
 bool is_permanent_admin(const wire::TokenInfo& token) {
   return token.role() == wire::ROLE_ADMIN && token.expiry_seconds() == 0;
@@ -88,6 +99,8 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
     if (other.name() != token.name() && other.hash() != request.hash()) continue;
     return make_error(ErrorCode::kAlreadyExists, "token {} has the same name or secret", other.name());
   }
+  if (std::ranges::count(map.get_settings().revoked_token_hashes(), truncate_hash(request.hash())) > 0)
+    return make_error(ErrorCode::kAlreadyExists, "a revoked token had the same secret");
   if (map.get_settings().tokens_size() >= kMaxTokenCount) {
     return make_error(ErrorCode::kFailedPrecondition, "the cluster has {} tokens, its limit", kMaxTokenCount);
   }
@@ -115,6 +128,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
     return make_error(ErrorCode::kFailedPrecondition, "refused: {} is the last admin token without an expiry",
                       request.name());
   }
+  record_revoked_hash(truncate_hash(token->hash()), *change.update.mutable_settings());
   tokens.erase(token);
   return change;
 }

@@ -11,6 +11,9 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
                                 const v1::RevokeTokenRequest& request);
 
+// Adds an element to settings.revoked_token_hashes, which keeps only the latest.
+void record_revoked_hash(uint64_t truncated_hash, wire::ClusterSettings& settings);
+
 // A cluster always keeps one such token.
 bool is_permanent_admin(const wire::TokenInfo& token);
 

@@ -150,6 +150,22 @@ TEST_F(ControllerTest, LastAdminTokenCannotBeRevoked) {
   EXPECT_EQ(get_map().get_settings().tokens_size(), 1);
 }
 
+TEST_F(ControllerTest, RevokedSecretIsNeverAcceptedAgain) {
+  start_cluster();
+  v1::CreateTokenRequest creation;
+  creation.mutable_token()->set_name("office");
+  creation.mutable_token()->set_role("writer");
+  creation.mutable_token()->set_highest_priority("counter");
+  creation.set_hash(std::string(32, 'a'));
+  ASSERT_FALSE(cluster->call_admin("CreateToken", creation).has_error_code());
+  v1::RevokeTokenRequest revocation;
+  revocation.set_name("office");
+  ASSERT_FALSE(cluster->call_admin("RevokeToken", revocation).has_error_code());
+  EXPECT_TRUE(cluster->call_admin("CreateToken", creation).has_error_code());
+  creation.set_hash(std::string(32, 'b'));
+  EXPECT_FALSE(cluster->call_admin("CreateToken", creation).has_error_code());
+}
+
 TEST_F(ControllerTest, AddedKeyspaceGetsVolumesAtItsHomeSite) {
   start_cluster();
   v1::AddKeyspaceRequest request;
