@@ -261,8 +261,7 @@ void CallDispatcher::send_attempt(const CallPointer& call, Endpoint& endpoint) {
   HttpRequest request{.target = call->request.target, .body = call->request.body};
   request.progress_time = {call, &call->progress_time};
   request.max_queue_time = timeout / 2;
-  if (call->send_deadline && !call->ambiguous_error)
-    request.max_send_delay = std::max<Duration>(*call->send_deadline - attempt.start_time, 0ns);
+  request.max_send_time = {call, &call->max_send_time};
   request.headers.reserve(6);
   request.headers.emplace_back("authorization", authorization_);
   request.headers.emplace_back("content-type", get_content_type(Codec::kProtobuf));
@@ -338,6 +337,7 @@ void CallDispatcher::handle_response(const CallPointer& call, Attempt attempt,
              std::ranges::count(call->refusal_messages, call->last_error.message) == 0) {
     call->refusal_messages.push_back(call->last_error.message);
   }
+  call->max_send_time = call->ambiguous_error ? std::nullopt : call->send_deadline;
   plan_retry(*call, endpoint, call->last_error, is_throttled);
   if (call->request.is_read_only && call->next_attempt_time == Time::max()) return fail_call(*call);
   advance_call(call);

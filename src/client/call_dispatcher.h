@@ -81,6 +81,9 @@ class CallDispatcher {
     std::optional<Error> busy_error;
     // Set by a busy reply. An attempt that is sent later would probably get no reply.
     std::optional<Time> send_deadline;
+    // `send_deadline`, unless the outcome is unknown. It also applies to the attempts that wait for a
+    // connection.
+    std::optional<Time> max_send_time;
     // The first distinct messages of refused attempts.
     std::vector<std::string> refusal_messages;
     // Only the latest timer is current.

@@ -31,10 +31,15 @@ struct HttpRequest {
   // If set, a client fails the request with kResourceExhausted once it has waited this long for a connection
   // while the origin answered others.
   std::optional<Duration> max_queue_time = std::nullopt;
-  // The same, whether or not the origin answered: a busy node defers its handshakes.
-  std::optional<Duration> max_send_delay = std::nullopt;
+  // The same after this time, whether or not the origin answered: a busy node defers its handshakes. The
+  // caller may change it while the request waits.
+  std::shared_ptr<const std::optional<Time>> max_send_time = nullptr;
   // A server sets the IP address of the client. It is valid during accept_request().
   std::string_view source_address;
+
+  [[nodiscard]] Time get_max_send_time() const {
+    return max_send_time ? max_send_time->value_or(Time::max()) : Time::max();
+  }
 };
 
 struct HttpResponse {

@@ -102,6 +102,7 @@ class PooledHttpClient final : public HttpClient {
   Result<Origin*> find_origin(const std::string& name);
   void assign_waiting_calls(Origin& origin);
   void expire_call(const std::shared_ptr<Call>& call, Duration timeout);
+  [[nodiscard]] tl::unexpected<Error> make_busy_error(const Call& call) const;
   void refuse_waiting_call(const std::shared_ptr<Call>& call, bool is_known_busy);
   void close_idle_connections();
   void check_active_connections();
@@ -379,7 +380,8 @@ void PooledHttpClient::send(const std::string& origin_name, HttpRequest request,
     });
   };
   schedule_refusal(call->request.max_queue_time, false);
-  schedule_refusal(call->request.max_send_delay, true);
+  if (const Time time = call->request.get_max_send_time(); time != Time::max())
+    schedule_refusal(std::max<Duration>(time - loop_.now(), 0ns), true);
 }
 
 void PooledHttpClient::refuse_waiting_call(const std::shared_ptr<Call>& call, bool is_known_busy) {
@@ -387,15 +389,25 @@ void PooledHttpClient::refuse_waiting_call(const std::shared_ptr<Call>& call, bo
   if (call->connection != nullptr || (!is_known_busy && call->origin->last_response_time <= call->start_time))
     return;
   call->origin->waiting_calls.erase(call->waiting_position);
-  call->done(make_error(ErrorCode::kResourceExhausted, "{} is busy: no connection was free within {} ms",
-                        call->origin->name, (loop_.now() - call->start_time) / 1ms));
+  call->done(make_busy_error(*call));
+}
+
+tl::unexpected<Error> PooledHttpClient::make_busy_error(const Call& call) const {
+  return make_error(ErrorCode::kResourceExhausted, "{} is busy: no connection was free within {} ms",
+                    call.origin->name, (loop_.now() - call.start_time) / 1ms);
 }
 
 void PooledHttpClient::assign_waiting_calls(Origin& origin) {
   while (!origin.waiting_calls.empty() && !origin.idle_connections.empty()) {
+    std::shared_ptr<Call> call = origin.take_next_call(loop_.now());
+    if (loop_.now() > call->request.get_max_send_time()) {
+      loop_.post(
+          lifetime_.bind([done = std::move(call->done), error = make_busy_error(*call)] { done(error); }));
+      continue;
+    }
     Connection* connection = origin.idle_connections.back();
     origin.idle_connections.pop_back();
-    connection->start_call(origin.take_next_call(loop_.now()));
+    connection->start_call(std::move(call));
   }
   while (origin.dial_count < std::min(origin.waiting_calls.size(), kMaxDialCountPerOrigin) &&
          origin.connections.size() < options_.max_connections_per_origin) {

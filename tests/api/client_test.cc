@@ -337,7 +337,7 @@ TEST_F(ClientTest, SlowBusyRepliesDoNotEndInAnUnknownOutcome) {
     connect_client();
     set_both_sites({.latency = latency, .error = Error{ErrorCode::kResourceExhausted, "busy", 20}});
     EXPECT_EQ(commit().error().code, ErrorCode::kResourceExhausted) << latency / 1ms;
-    EXPECT_TRUE(calls.back().second.max_send_delay);
+    EXPECT_NE(calls.back().second.get_max_send_time(), Time::max());
   }
 }
 

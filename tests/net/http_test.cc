@@ -409,12 +409,24 @@ TEST_F(HttpTest, ClientSendsTheNewestOfABacklogAndRefusesTheOldestAsBusy) {
   EXPECT_EQ(results.at("oldest").error().code, ErrorCode::kResourceExhausted);
 }
 
-TEST_F(HttpTest, ClientDoesNotSendARequestAfterItsMaxSendDelay) {
+TEST_F(HttpTest, ClientDoesNotSendARequestWhoseMaxSendTimeWasSetWhileItConnected) {
+  const auto max_send_time = std::make_shared<std::optional<Time>>();
+  std::optional<Result<HttpResponse>> result;
+  client->send(origin, {.target = "/", .max_send_time = max_send_time}, 60s,
+               [&](Result<HttpResponse> response) { result = std::move(response); });
+  *max_send_time = loop.now() - 1ms;
+  ASSERT_TRUE(wait_until([&] { return result.has_value(); }));
+  ASSERT_FALSE(result.value());
+  EXPECT_EQ(result.value().error().code, ErrorCode::kResourceExhausted);
+}
+
+TEST_F(HttpTest, ClientDoesNotSendARequestAfterItsMaxSendTime) {
   client = make_http_client(loop, client_tls, {.max_connections_per_origin = 1});
   client->send(origin, {.target = "/hold"}, 60s, [](const Result<HttpResponse>&) {});
   std::optional<Result<HttpResponse>> result;
-  client->send(origin, {.target = "/", .max_send_delay = 50ms}, 60s,
-               [&](Result<HttpResponse> response) { result = std::move(response); });
+  client->send(origin,
+               {.target = "/", .max_send_time = std::make_shared<std::optional<Time>>(loop.now() + 50ms)},
+               60s, [&](Result<HttpResponse> response) { result = std::move(response); });
   ASSERT_TRUE(wait_until([&] { return result.has_value(); }));
   EXPECT_EQ(result.value().error().code, ErrorCode::kResourceExhausted);
 }

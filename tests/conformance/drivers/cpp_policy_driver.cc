@@ -116,8 +116,7 @@ class PolicyDriver final : public Runtime, public HttpClient {
       return;
     }
     if (operation == "connect") {
-      const std::optional<Duration> max_delay = exchange.request.max_send_delay;
-      if (!max_delay || now_ <= exchange.start_time + *max_delay) return;
+      if (now_ <= exchange.request.get_max_send_time()) return;
       events_.push_back({{"type", "withdraw"}, {"id", id}});
       result = make_error(ErrorCode::kResourceExhausted, "no connection in time");
     } else if (operation == "fail") {
