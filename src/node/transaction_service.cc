@@ -258,13 +258,39 @@ class LookupCall : public std::enable_shared_from_this<LookupCall> {
     const bool has_old_commit = verdict.has_commit();
     has_old_verdict_ = verdict.state > verdict_.state;
     verdict_ = choose_verdict(std::move(verdict_), std::move(verdict));
-    if (request_.abort_if_absent() && verdict_.state < NameState::kAborted) return store_abort();
+    if (request_.abort_if_absent() && verdict_.state < NameState::kAborted) return check_keyspace_name();
     if (!is_by_mutated_key() || has_old_commit) return report_answer();
     if (cell_.outcome) add_candidate(request_.transaction_id(), *cell_.outcome);
     // The caller could have sent that commit, so it needs no other volume.
     if (verdict_.has_commit() && !candidates_.empty() && may_write_prefix(context_, get_keyspace_key()))
       return report_answer();
     scan_cells(make_outcome_key(request_.transaction_id()) + '\0');
+  }
+
+  // A caller who has sent no outcome key may take a mutated key for it. An abort of that name would hide the
+  // commit.
+  void check_keyspace_name() {
+    if (is_keyspace_name(get_key()) || !may_write_prefix(context_, get_keyspace_key())) return store_abort();
+    read_names(backend_, context_, request_.transaction_id(), {get_keyspace_key()}, std::nullopt,
+               bind_step(&LookupCall::abort_unless_written));
+  }
+
+  void abort_unless_written(
+      NameReading reading) {  // NOLINT(performance-unnecessary-value-param): see bind_step()
+    for (const wire::StoredOutcome& commit :
+         list_commits(reading.first_cell.outcome.value_or(wire::StoredOutcome()))) {
+      if (is_old_outcome(commit) || !may_write_prefix(context_, commit.names(0)) ||
+          find_write_state(decode_spans(commit), KeyRange::from_key(get_key())).value_or(kReverted) ==
+              kReverted)
+        continue;
+      return done_(
+          make_error(ErrorCode::kFailedPrecondition,
+                     "nothing was aborted, because a transaction with transactionId {} and the key {} has "
+                     "committed under the outcomeKey {}",
+                     quote_text(request_.transaction_id()), quote_text(get_key()),
+                     quote_text(commit.has_outcome_key() ? commit.names(0) : get_keyspace_key())));
+    }
+    store_abort();
   }
 
   void store_abort() {

@@ -180,6 +180,15 @@ TEST_F(TransactionNameTest, AbortEndsEveryAttemptUnlessOneHasCommitted) {
   EXPECT_EQ(cluster_.commit_count, 1);
 }
 
+TEST_F(TransactionNameTest, AbortIsRefusedIfItsIdHasWrittenTheKeyUnderAnotherName) {
+  ASSERT_EQ(commit(payment_), kCommitted);
+  EXPECT_EQ(describe_reply(cluster_.look_up_name("payment", "north/a", true)), kRefused);
+  EXPECT_EQ(describe_reply(cluster_.look_up_name("payment", "north/a")), kNotFound);
+  EXPECT_EQ(describe_reply(cluster_.look_up_name("payment", "north/b", true)), kAborted);
+  ASSERT_EQ(commit(make_helper_request("id", {"south/a"}, {"north/a"})), kCommitted);
+  EXPECT_EQ(describe_reply(cluster_.look_up_name("id", "north/a", true)), kRefused);
+}
+
 TEST_F(TransactionNameTest, FailedReadOfACommitPromisesNothing) {
   ASSERT_EQ(commit(payment_), kCommitted);
   const v1::CommitRequest failed = make_stale(make_request("failed", {"north/a"}));
