@@ -11,4 +11,5 @@ Model-written.
 | Tests | `VerificationSkipsExpiredObjectsButNotLostOnes`, and `test_backup_retention.py` for `history` and `undo`. |
 | Cost | `verify` also reads the segments between periods, one at a time. |
 | Same mistake | `undo` failed too. What expires may hold a part of the job, so it writes a marker instead of starting again. An interrupted undo thus delays expiry for up to 30 days. A dry run starts again, and prints its keys only at its end. |
-| Remains | A restore fails if its moment expires before its first write, and so does an undo that cannot write its marker. In a full directory the follower deletes objects before it writes the catalog, and a `verify` that reads one in between fails. |
+| Remains | A restore fails if its moment expires before its first write, and so does an undo that cannot write its marker. |
+| Full directory | The follower deleted every expired object before it wrote the catalog, which takes hours at 30 TB, and a `verify` that read one in between failed. It now tries the catalog first, and again after each deletion (`FullDirectoryStoresTheExpiryAsSoonAsItFits`). If no byte is free, one object is still missing for the time of one catalog write. Nothing can announce that in a store that takes no write. |

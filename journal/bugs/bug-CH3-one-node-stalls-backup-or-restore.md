@@ -10,8 +10,9 @@ Model-written.
 | Fix | A task counts its calls to the cluster and its reads of the store. The dispatcher moves it once that count has stood still for `--timeout`, names the node, and renews the snapshot meanwhile. One guard precedes each call of a restore task, and fails once the task is stopped. The queue holds 32 MiB. [backup-task-progress.md](../decisions/backup-task-progress.md) has the options. |
 | Second bug | The pass that frees space on full disks deletes records that a later pass writes again. Its batch read the record's version only when it was sent, so a delayed batch of a moved task would have deleted the restored value. It now deletes only the version that its scan saw. No release had that pass. |
 | Cost | A hung node delays a command by one or two timeouts. `import` has at most 32 MiB in flight, where it had 64 rows of any size. A node stops a task after 12 s without a poll instead of 15 s. |
-| Limits | A commit that was sent before the stop may still be applied; it writes only the backup's state, and the owners refuse it once the restore has ended. A thread that is blocked in the kernel keeps one of the node's 8 slots until the mount answers. The command's own access to the store has no deadline. |
-| Tests | `tests/net/restore_task_test.cc`; `tests/api/test_task_faults.py`, with seeded hangs, cuts and kills. |
+| Limits | A commit that was sent before the stop may still be applied; it writes only the backup's state, and the owners refuse it once the restore has ended. A thread that is blocked in the kernel keeps one of the node's 8 slots until the mount answers. |
+| The command's own access | A hung directory stopped the command for good; S3 already had a timeout of 30 s without a byte. Each call to a directory now runs on its own thread, and fails after `--store-timeout`, 120 s by default, or a listing after ten times that. The option exists because a slow store must stay usable. It costs a thread per call, and a copy of each written object. A backup of format 2 or 3 is only probed once. |
+| Tests | `tests/net/restore_task_test.cc`; `tests/api/test_task_faults.py`, with seeded hangs, cuts and kills; `ReadOfAHungDirectoryTimesOut` and `test_backup_commands_leave_a_hung_directory`. |
 
 ## Related leads
 

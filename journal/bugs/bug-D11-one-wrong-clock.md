@@ -11,4 +11,7 @@ Model-written.
 | Tests | `VersionsIgnoreAStepOfOneNodeOrOneSite` and `VersionsIgnoreANodeThatStartsWithAWrongClock`. Without the fix, versions are 600 s ahead. The bound on retention has no test. |
 | Rerun | The script, `--hour` and the control pass. |
 | Cost | 9 bytes per heartbeat, in a new field. |
-| Remains | Versions that are already ahead, or that most clocks shift together, stay ahead. `--at TIME` then still selects too early a moment. |
+| Second fix | Versions that most clocks shift together stay ahead, and `--at TIME` then selected too early a moment. Each segment now has the follower's time. If the follower had saved the version TIME over 1 s before its clock showed TIME, the restore is refused, and names the version of that time. |
+| Rejected | Translating the time silently. `list` and `history` print versions as times, so such a text has two meanings. |
+| Its tests | `TimeIsRefusedWhileTheVersionsAreAheadOfTheFollowersClock`, `tests/regression/restore_at_time_omits_writes.py` |
+| Remains | A lead that is smaller than the follower's lag plus about 3 s, or that its own clock shares, is not noticed: nothing stored shows it. Neither is one in segments of 0.3.0. A follower whose clock is behind by that much makes `--at` need a version. |

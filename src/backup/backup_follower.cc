@@ -254,6 +254,7 @@ class BackupFollower {
       configuration->clear_expiry_timestamp();
       writer_.set_configuration(std::move(*configuration));
     }
+    pending_.set_write_micros(read_wall_clock());
     if (Result<> appended = writer_.append_segment(pending_); !appended) return appended;
     next_segment_time_ = Clock::now() + kSegmentInterval;
     start_next_segment();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/result.h"
+#include "common/runtime.h"
 
 namespace twinstore {
 
@@ -59,5 +60,8 @@ std::unique_ptr<ObjectStore> open_directory_store(const std::string& path);
 // `location` is BUCKET or BUCKET/PATH. The endpoint and credentials come from the AWS_* environment
 // variables.
 Result<std::unique_ptr<ObjectStore>> open_s3_store(const std::string& location);
+// A call of the result fails with kUnavailable if `store` has not answered within `timeout`, or a listing
+// within ten times that. It may still take effect afterwards.
+std::unique_ptr<ObjectStore> add_store_timeout(std::unique_ptr<ObjectStore> store, Duration timeout);
 
 }  // namespace twinstore

@@ -20,6 +20,7 @@ constexpr const char* kCatalogName = "catalog";
 constexpr const char* kSpareCatalogName = "spare-catalog";
 constexpr const char* kSegmentPrefix = "changes-";
 constexpr const char* kMarkerPrefix = "restore-";
+constexpr const char* kMarkerEntryPrefix = "marker-";
 constexpr uint64_t kSegmentsPerDirectory = 10'000;
 constexpr size_t kReadAheadSegmentCount = 8;
 
@@ -35,6 +36,10 @@ std::string get_chunk_name(const RepositoryBase& base, int partition, uint64_t i
 
 std::string get_marker_name(const RestoreMarker& marker) {
   return fmt::format("{}{}-{}", kMarkerPrefix, marker.source_version, marker.begin_micros);
+}
+
+std::string get_marker_entry_name(uint64_t index) {
+  return fmt::format("{}{:010}", kMarkerEntryPrefix, index);
 }
 
 // After a write of `object`, which a faulty store may have acknowledged and dropped.
@@ -128,7 +133,8 @@ Result<uint64_t> find_first_index(uint64_t first, uint64_t end,
   return first;
 }
 
-Result<Repository> Repository::open(const std::string& location, const std::filesystem::path& key_file) {
+Result<Repository> Repository::open(const std::string& location, const std::filesystem::path& key_file,
+                                    Duration directory_timeout) {
   if (key_file.empty() && location.starts_with(kS3Scheme))
     return make_error(ErrorCode::kInvalidArgument, "{} needs --key-file, as every backup in S3 does",
                       location);
@@ -137,6 +143,7 @@ Result<Repository> Repository::open(const std::string& location, const std::file
   if (!cipher) return tl::unexpected(cipher.error());
   Result<std::unique_ptr<ObjectStore>> store = open_object_store(location);
   if (!store) return tl::unexpected(store.error());
+  if (!location.starts_with(kS3Scheme)) store = add_store_timeout(std::move(*store), directory_timeout);
   return open(location, std::move(*store), std::move(*cipher)).map_error([&](Error error) {
     if (error.code == ErrorCode::kDataLoss && key_file.empty())
       error.message += "; an encrypted backup needs --key-file";
@@ -157,8 +164,9 @@ Result<Repository> Repository::open(std::string location, std::unique_ptr<Object
 }
 
 Result<Repository> Repository::open_existing(const std::string& location,
-                                             const std::filesystem::path& key_file) {
-  Result<Repository> repository = open(location, key_file);
+                                             const std::filesystem::path& key_file,
+                                             Duration directory_timeout) {
+  Result<Repository> repository = open(location, key_file, directory_timeout);
   if (!repository || !repository->id_.empty()) return repository;
   return make_error(ErrorCode::kNotFound, "{} holds no backup", location);
 }
@@ -504,7 +512,33 @@ Result<v1::Restore> Repository::read_marker(const RestoreMarker& marker) const {
 }
 
 Result<> Repository::create_marker(const RestoreMarker& marker, const v1::Restore& restore) const {
-  return create_message(get_marker_name(marker), restore);
+  v1::Restore entry;
+  entry.set_source_version(marker.source_version);
+  entry.set_begin_version(marker.begin_micros);
+  return create_message(get_marker_name(marker), restore)
+      .and_then([&] { return find_sequence_end(kMarkerEntryPrefix, 0, get_marker_entry_name); })
+      .and_then([&](uint64_t end) {
+        for (uint64_t index = end;; ++index) {
+          Result<> created = create_message(get_marker_entry_name(index), entry);
+          if (created || created.error().code != ErrorCode::kAlreadyExists) return created;
+        }
+      });
+}
+
+Result<bool> Repository::has_logged_marker(Timestamp end_version, Timestamp min_begin_micros) const {
+  const Result<uint64_t> end = find_sequence_end(kMarkerEntryPrefix, 0, get_marker_entry_name);
+  if (!end) return tl::unexpected(end.error());
+  for (uint64_t index = *end; index-- > 0;) {
+    const auto entry = read_message<v1::Restore>(get_marker_entry_name(index));
+    if (!entry && !is_object_damage(entry.error())) return tl::unexpected(entry.error());
+    // Another user may own it.
+    if (!entry) continue;
+    if (entry->begin_version() < min_begin_micros) break;
+    if (entry->source_version() >= end_version) continue;
+    Result<bool> exists = has_object(get_marker_name({entry->source_version(), entry->begin_version()}));
+    if (exists.value_or(true)) return exists;
+  }
+  return false;
 }
 
 Result<> Repository::remove_marker(const RestoreMarker& marker) const {

@@ -16,6 +16,7 @@ using RepositoryBase = wire::RepositoryCatalog::Base;
 
 // An object ends with the first page that reaches this size.
 inline constexpr size_t kTargetObjectBytes = size_t{16} << 20;
+inline constexpr Duration kDefaultDirectoryTimeout = 120s;
 
 // Tells the follower that a restore or an undo needs a moment.
 struct RestoreMarker {
@@ -38,12 +39,15 @@ struct RestoreMarker {
 class Repository {
  public:
   // `location` is a directory or an s3:// URL. If it has no catalog, the catalog's id is empty. Without a
-  // `key_file`, the objects are not secret.
-  static Result<Repository> open(const std::string& location, const std::filesystem::path& key_file);
+  // `key_file`, the objects are not secret. `directory_timeout` is for add_store_timeout(); S3 has timeouts
+  // of its own.
+  static Result<Repository> open(const std::string& location, const std::filesystem::path& key_file,
+                                 Duration directory_timeout = kDefaultDirectoryTimeout);
   static Result<Repository> open(std::string location, std::unique_ptr<ObjectStore> store,
                                  ObjectCipher cipher);
   // Fails if there is no catalog.
-  static Result<Repository> open_existing(const std::string& location, const std::filesystem::path& key_file);
+  static Result<Repository> open_existing(const std::string& location, const std::filesystem::path& key_file,
+                                          Duration directory_timeout = kDefaultDirectoryTimeout);
 
   [[nodiscard]] const std::string& get_location() const { return location_; }
   [[nodiscard]] bool is_directory() const;
@@ -112,7 +116,10 @@ class Repository {
   // It reads only names, because another user may own the objects.
   [[nodiscard]] Result<std::vector<RestoreMarker>> list_markers() const;
   [[nodiscard]] Result<v1::Restore> read_marker(const RestoreMarker& marker) const;
+  // Also appends its name to a log of consecutively numbered objects, which reads can find without a listing.
   [[nodiscard]] Result<> create_marker(const RestoreMarker& marker, const v1::Restore& restore) const;
+  // Whether that log, from `min_begin_micros` on, has an existing marker of a version below `end_version`.
+  [[nodiscard]] Result<bool> has_logged_marker(Timestamp end_version, Timestamp min_begin_micros) const;
   [[nodiscard]] Result<> remove_marker(const RestoreMarker& marker) const;
 
  private:

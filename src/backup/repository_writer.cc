@@ -331,7 +331,7 @@ Result<> RepositoryWriter::start_deletion(const MaintenancePlan& plan, Timestamp
     return has_replaced_base ? store_catalog(plan.catalog) : Result<>();
   }
   deletion_ = std::async(options_.job_launch, delete_expired_objects, std::cref(repository_), catalog_,
-                         stop_.get_token());
+                         stop_.get_token(), [] {});
   return {};
 }
 
@@ -375,7 +375,12 @@ Result<> RepositoryWriter::free_space(Timestamp now, const RestoreLookup& find_r
   const Result<bool> is_marked =
       has_marker_before_bases(repository_, catalog, std::min(now, catalog.saved_version()));
   if (is_marked.value_or(true)) return is_marked.map([](bool) {});
-  return delete_expired_objects(repository_, catalog).and_then([&] { return store_catalog(catalog); });
+  // Until the catalog is stored, a reader takes a deleted object for a lost one.
+  Result<> written = store_catalog(catalog);
+  const auto retry_catalog = [&] {
+    written = written.or_else([&](const Error&) { return store_catalog(catalog); });
+  };
+  return delete_expired_objects(repository_, catalog, {}, retry_catalog).and_then([&] { return written; });
 }
 
 }  // namespace twinstore

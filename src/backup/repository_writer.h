@@ -61,7 +61,8 @@ class RepositoryWriter {
 
   // Collects and starts the background jobs that verify and delete.
   Result<> maintain_repository(Timestamp now, const RestoreLookup& find_restored_version);
-  // A full directory takes no catalog, so this verifies and deletes before it stores the result. It blocks.
+  // A full directory may take no catalog, so this verifies without storing the result, and deletes until the
+  // catalog fits. It then deletes the rest. It blocks.
   Result<> free_space(Timestamp now, const RestoreLookup& find_restored_version);
 
  private:

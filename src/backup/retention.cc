@@ -11,8 +11,12 @@ namespace {
 // An unfinished restore that began longer ago counts as abandoned.
 constexpr Duration kMaxRestoreDuration = 30 * 24h;
 
+Timestamp get_min_begin_version(Timestamp current_version) {
+  return current_version - std::min<Timestamp>(current_version, kMaxRestoreDuration / 1us - 1);
+}
+
 bool is_abandoned(Timestamp begin_version, Timestamp current_version) {
-  return begin_version + kMaxRestoreDuration / 1us <= current_version;
+  return begin_version < get_min_begin_version(current_version);
 }
 
 }  // namespace
@@ -49,13 +53,16 @@ Result<Timestamp> read_marked_version(const Repository& repository, Timestamp ol
 Result<bool> has_marker_before_bases(const Repository& repository, const wire::RepositoryCatalog& catalog,
                                      Timestamp current_version) {
   const Timestamp first_version = catalog.bases().empty() ? 0 : catalog.bases(0).version();
-  return read_marked_version(repository, first_version, current_version).map([&](Timestamp version) {
-    return version < first_version;
+  return read_marked_version(repository, first_version, current_version).and_then([&](Timestamp version) {
+    // The listing may omit a marker.
+    return version < first_version
+               ? true
+               : repository.has_logged_marker(first_version, get_min_begin_version(current_version));
   });
 }
 
 Result<> delete_expired_objects(const Repository& repository, const wire::RepositoryCatalog& catalog,
-                                const std::stop_token& stop) {
+                                const std::stop_token& stop, const std::function<void()>& handle_removal) {
   const auto stopped = make_error(ErrorCode::kAborted, "the deletion was stopped");
   // Shared chunks are deleted with the last base that has them.
   std::set<std::string> live_prefixes;
@@ -72,6 +79,7 @@ Result<> delete_expired_objects(const Repository& repository, const wire::Reposi
       for (uint64_t index = *count; index-- > 0;) {
         if (stop.stop_requested()) return stopped;
         if (Result<> removed = repository.remove_chunk(base, partition, index); !removed) return removed;
+        handle_removal();
       }
     }
   }
@@ -81,6 +89,7 @@ Result<> delete_expired_objects(const Repository& repository, const wire::Reposi
   for (uint64_t index = catalog.first_segment(); index + 1 < end; ++index) {
     if (stop.stop_requested()) return stopped;
     if (Result<> removed = repository.remove_segment(index); !removed) return removed;
+    handle_removal();
   }
   return {};
 }

@@ -24,8 +24,9 @@ Result<bool> has_marker_before_bases(const Repository& repository, const wire::R
                                      Timestamp current_version);
 
 // Deletes the chunks of the expired bases, and the segments before the first base. It may be repeated. Fails
-// with kAborted once `stop` is requested.
-Result<> delete_expired_objects(const Repository& repository, const wire::RepositoryCatalog& catalog,
-                                const std::stop_token& stop = {});
+// with kAborted once `stop` is requested. `handle_removal` runs after each object.
+Result<> delete_expired_objects(
+    const Repository& repository, const wire::RepositoryCatalog& catalog, const std::stop_token& stop = {},
+    const std::function<void()>& handle_removal = [] {});
 
 }  // namespace twinstore

@@ -225,6 +225,32 @@ Result<Timeline> find_timeline(const Repository& repository, Timestamp version) 
                     format_moment(version), repository.get_location(), fmt::join(periods, ", and "));
 }
 
+Result<> check_time_matches_version(const Repository& repository, Timestamp time) {
+  constexpr Duration kMaxClockDifference = 1s;
+  const Result<std::vector<Timeline>> timelines = list_timelines(repository);
+  if (!timelines) return tl::unexpected(timelines.error());
+  const auto longest = std::ranges::find_if(*timelines, [&](const Timeline& timeline) {
+    return timeline.base->version() <= time && time <= timeline.last_version;
+  });
+  if (longest == timelines->end()) return {};
+  const wire::RepositoryCatalog& catalog = repository.get_catalog();
+  const uint64_t first = pass_skip(catalog, longest->base->first_segment());
+  const auto is_written_later = [&](const wire::ChangeSegment& segment) {
+    return segment.write_micros() + kMaxClockDifference / 1us > time;
+  };
+  const Result<uint64_t> end = find_first_segment(repository, first, longest->segment_end, is_written_later);
+  if (!end || *end == first) return end.map([](uint64_t) {});
+  return repository.read_segment(rewind_skip(catalog, *end) - 1)
+      .and_then([&](const wire::ChangeSegment& last) -> Result<> {
+        if (last.write_micros() == 0 || last.complete_version() < time) return {};
+        return make_error(
+            ErrorCode::kFailedPrecondition,
+            "the cluster's versions were ahead of the follower's clock, which showed {} at version {}. "
+            "Give that version to --at, or {} if {} is from `backup list` or `backup history`",
+            format_moment(last.write_micros()), last.complete_version(), time, format_moment(time));
+      });
+}
+
 std::string format_moment(Timestamp version) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", absl::FromUnixMicros(static_cast<int64_t>(version)),
                           absl::UTCTimeZone());

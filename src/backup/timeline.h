@@ -47,6 +47,11 @@ Result<std::vector<Timeline>> list_intact_timelines(const Repository& repository
 // The shortest timeline that has `version`. Its last_version is `version`.
 Result<Timeline> find_timeline(const Repository& repository, Timestamp version);
 
+// Fails if the follower saved the version `time` before its own clock reached that time. The cluster's
+// versions were then ahead, and the version lacks transactions from before `time`. The error names a version
+// that has them.
+Result<> check_time_matches_version(const Repository& repository, Timestamp time);
+
 // `timeline` from its newest base up to `version`, or all of it if it has none. It prefers an intact base.
 Timeline shorten_timeline(const Repository& repository, Timeline timeline, Timestamp version);
 

@@ -27,6 +27,8 @@ namespace {
 
 struct BackupArguments : RepositoryArguments {
   std::optional<Timestamp> version;
+  // --at has a time instead of a number.
+  bool is_version_a_time = false;
   JobArguments job;
   v1::ScanRequest range;
   uint32_t partition_count = 0;
@@ -89,7 +91,8 @@ void print_counts(const RestoreCounts& counts, const OmittedRecordCounts& omitte
 Result<int> run_create(const BackupArguments& arguments, const ClientArguments& client_arguments) {
   const auto client = client_arguments.create_client();
   if (!client) return tl::unexpected(client.error());
-  Result<Repository> repository = Repository::open(arguments.location, arguments.key_file);
+  Result<Repository> repository =
+      Repository::open(arguments.location, arguments.key_file, arguments.get_store_timeout());
   if (!repository) return tl::unexpected(repository.error());
   audit_transfer(**client, v1::AuditTransferRequest::KIND_BACKUP, describe_range(arguments.range));
   v1::ScanRequest range = arguments.range;
@@ -116,6 +119,10 @@ Result<RestoreSource> open_continuous_source(const BackupArguments& arguments, c
     });
   }
   if (!version) return tl::unexpected(version.error());
+  if (arguments.is_version_a_time) {
+    if (Result<> checked = check_time_matches_version(repository, *arguments.version); !checked)
+      return tl::unexpected(checked.error());
+  }
   if (*version && !arguments.version) {
     fmt::print(stderr,
                "This run keeps the moment of an unfinished one. To restore the backup's newest moment, "
@@ -128,11 +135,24 @@ Result<RestoreSource> open_continuous_source(const BackupArguments& arguments, c
   return source;
 }
 
+// Whether the location holds a backup of format 2 or 3.
+Result<bool> has_old_format(const BackupArguments& arguments) {
+  if (!arguments.key_file.empty()) return false;
+  // BackupDirectory has no timeout.
+  const auto store =
+      add_store_timeout(open_directory_store(arguments.location), arguments.get_store_timeout());
+  if (const auto names = store->sample_names(); !names && is_transient(names.error()))
+    return tl::unexpected(names.error());
+  return BackupDirectory(arguments.location).has_manifest();
+}
+
 // The result refers to `repository`, which stays empty for a backup of format 2 or 3.
 Result<RestoreSource> open_source(BlockingClient& client, CallOptions options,
                                   const BackupArguments& arguments, std::optional<Repository>& repository) {
   const BackupDirectory directory(arguments.location);
-  if (!arguments.key_file.empty() || !directory.has_manifest()) {
+  const Result<bool> is_old = has_old_format(arguments);
+  if (!is_old) return tl::unexpected(is_old.error());
+  if (!*is_old) {
     Result<Repository> opened = arguments.open_existing();
     if (!opened) return tl::unexpected(opened.error());
     repository.emplace(std::move(*opened));
@@ -172,13 +192,16 @@ Result<int> verify_snapshot(const wire::BackupManifest& manifest, const Result<R
 }
 
 Result<int> run_verify(const BackupArguments& arguments) {
-  if (const BackupDirectory directory(arguments.location);
-      arguments.key_file.empty() && directory.has_manifest()) {
+  const Result<bool> is_old = has_old_format(arguments);
+  if (!is_old) return tl::unexpected(is_old.error());
+  if (*is_old) {
+    const BackupDirectory directory(arguments.location);
     return directory.read_manifest().and_then([&](const wire::BackupManifest& manifest) {
       return verify_snapshot(manifest, open_backup_source(directory, {}), arguments.is_json);
     });
   }
-  Result<Repository> repository = Repository::open_existing(arguments.location, arguments.key_file);
+  Result<Repository> repository =
+      Repository::open_existing(arguments.location, arguments.key_file, arguments.get_store_timeout());
   if (!repository) return tl::unexpected(repository.error());
   return verify_repository(*repository, make_backup_observer()).map([&](uint64_t object_count) {
     if (repository->get_catalog().has_snapshot())
@@ -308,7 +331,8 @@ Result<int> run_restore(const BackupArguments& arguments, const ClientArguments&
         arguments.omits_marker)
       return restore_source(**client, opened, arguments, client_arguments);
     // The marker precedes the comparison, which reads every object that the writes will need.
-    Result<Repository> marked = Repository::open_existing(arguments.location, arguments.key_file);
+    Result<Repository> marked =
+        Repository::open_existing(arguments.location, arguments.key_file, arguments.get_store_timeout());
     if (!marked) return tl::unexpected(marked.error());
     const Result<OwnedMarker> marker = retain_source(**client, options, *marked, opened);
     if (!marker) return tl::unexpected(marker.error());
@@ -357,6 +381,9 @@ void add_backup_commands(CLI::App& app) {
   add_range_options(*restore, arguments->range);
   add_moment_option(*restore, "--at", arguments->version,
                     "The moment of a continuous backup; if unset, its newest")
+      ->each([arguments](const std::string& text) {
+        arguments->is_version_a_time = text.find(':') != std::string::npos;
+      })
       ->needs(key_file);
   CLI::Option* with_configuration = restore->add_flag(
       "--with-configuration", arguments->restores_configuration,

@@ -1,6 +1,9 @@
 // twinstore changes.
 
 #include <absl/strings/ascii.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <climits>
@@ -21,11 +24,31 @@ struct ChangesArguments {
   bool stops_when_caught_up = false;
 };
 
+// If standard output is a pipe, enlarges it to `byte_count`, and waits until it has that much room or is
+// empty.
+void wait_for_pipe_room(int byte_count) {
+  int capacity = fcntl(STDOUT_FILENO, F_GETPIPE_SZ);
+  if (capacity < 0) return;
+  if (byte_count > capacity) capacity = std::max(capacity, fcntl(STDOUT_FILENO, F_SETPIPE_SZ, byte_count));
+  constexpr int kMaxDelayMs = 100;
+  pollfd closure{.fd = STDOUT_FILENO};
+  for (int delay_ms = 1, unread_count = 0; ioctl(STDOUT_FILENO, FIONREAD, &unread_count) == 0;
+       delay_ms = std::min(2 * delay_ms, kMaxDelayMs)) {
+    // The capacity counts pages, and unread lines fill at least half of theirs.
+    if (unread_count == 0 || 2 * (unread_count + 2 * getpagesize()) + byte_count <= capacity ||
+        poll(&closure, 1, delay_ms) > 0)
+      return;
+  }
+}
+
 // A signal leaves no partial line: a pipe takes up to PIPE_BUF bytes whole, and a longer line defers it.
 void print_change(const v1::Change& change) {
   const std::string json = encode_message(change, Codec::kJson);
   std::optional<TerminationDeferral> deferral;
-  if (json.size() >= PIPE_BUF) deferral.emplace();
+  if (json.size() >= PIPE_BUF) {
+    wait_for_pipe_room(static_cast<int>(json.size()) + 1);
+    deferral.emplace();
+  }
   fmt::print("{}\n", json);
   std::fflush(stdout);
 }

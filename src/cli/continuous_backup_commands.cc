@@ -30,7 +30,8 @@ struct Arguments : RepositoryArguments {
 Duration convert_days(double days) { return std::chrono::duration_cast<Duration>(days * 24h); }
 
 Result<int> run_follow(const Arguments& arguments, const ClientArguments& client) {
-  Result<Repository> repository = Repository::open(arguments.location, arguments.key_file);
+  Result<Repository> repository =
+      Repository::open(arguments.location, arguments.key_file, arguments.get_store_timeout());
   if (!repository) return tl::unexpected(repository.error());
   FollowOptions options = arguments.follow;
   options.schedule.base_interval = convert_days(arguments.base_interval_days);

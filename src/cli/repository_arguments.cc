@@ -8,7 +8,7 @@
 namespace twinstore {
 
 Result<Repository> RepositoryArguments::open_existing() const {
-  Result<Repository> repository = Repository::open_existing(location, key_file);
+  Result<Repository> repository = Repository::open_existing(location, key_file, get_store_timeout());
   if (repository && accepts_unchecked_base) repository->accept_unchecked_bases();
   Result<> checked = repository ? repository->check_segments() : Result<>();
   while (!checked && repository->reload_after_expiry()) checked = repository->check_segments();
@@ -24,6 +24,11 @@ CLI::Option* add_repository_options(CLI::App& command, RepositoryArguments& argu
   command.add_option("LOCATION", arguments.location, "The backup's directory, or s3://BUCKET/PATH")
       ->check(check_path_argument)
       ->required();
+  command
+      .add_option("--store-timeout", arguments.store_timeout_seconds,
+                  "Seconds that a directory may take to read or write one object of about 16 MiB")
+      ->check(CLI::Range(1, 86400))
+      ->capture_default_str();
   return command
       .add_option("--key-file", arguments.key_file, "The backup's encryption key, from `backup create-key`")
       ->check(check_path_argument);

@@ -17,13 +17,15 @@ struct RepositoryArguments {
   std::string work_directory = ".";
   bool accepts_unchecked_base = false;
   bool omits_marker = false;
+  uint32_t store_timeout_seconds = kDefaultDirectoryTimeout / 1s;
 
+  [[nodiscard]] Duration get_store_timeout() const { return store_timeout_seconds * 1s; }
   // Warns on stderr of a lost segment.
   [[nodiscard]] Result<Repository> open_existing() const;
 };
 
 CLI::App& get_backup_group(CLI::App& app);
-// Adds LOCATION and --key-file, and returns the latter.
+// Adds LOCATION, --store-timeout and --key-file, and returns the last.
 CLI::Option* add_repository_options(CLI::App& command, RepositoryArguments& arguments);
 // For a command that reads records.
 void add_history_options(CLI::App& command, RepositoryArguments& arguments);

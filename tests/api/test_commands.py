@@ -90,6 +90,12 @@ class CommandTest(MaintenanceTestCase):
         self.assertIn("600 rows: 600 written", self.run_command(f"import {rejects_path} --overwrite"))
         self.assertEqual(self.run_command("get state/plates/599 --raw"), "second")
 
+    def test_rejects_file_has_the_format_of_its_own_name(self) -> None:
+        self.run_command("put state/rejected/a stored")
+        (self.directory / "rows.csv").write_text("key,value\nstate/rejected/a,imported\n")
+        self.run_command("import rows.csv --rejects skipped.jsonl", exit_code=2)
+        self.assertIn("1 written", self.run_command("import skipped.jsonl --overwrite"))
+
     def test_bad_row_stops_import_before_any_write(self) -> None:
         (self.directory / "bad.csv").write_text("key,value\nnorth/bad/a,1\nwest/bad/b,2\n")
         self.assertIn("bad.csv:3", self.run_command("import bad.csv", exit_code=1))
@@ -179,6 +185,33 @@ class CommandTest(MaintenanceTestCase):
             output += process.stdout.read()
         self.assertEqual(process.returncode, -signal.SIGTERM)
         self.assertEqual(sum("record" in json.loads(line) for line in output.splitlines()), 1)
+
+    def test_one_signal_ends_changes_whose_consumer_has_stopped(self) -> None:
+        arguments = "changes north/stopped/ --token-file stopped.token"
+        self.run_command(f"{arguments} --until-now")
+        for index in range(3):
+            self.run_command(f"put north/stopped/{index} --file -", stdin="x" * 200_000)
+        command = ["twinstore", *arguments.split(), "--config", str(self.config_path)]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, cwd=self.directory) as process:
+            assert process.stdout is not None
+            output = process.stdout.read(1)
+            process.terminate()
+            try:
+                self.assertEqual(process.wait(30), -signal.SIGTERM)
+            finally:
+                process.kill()
+            output += process.stdout.read()
+        self.assertTrue(all("record" in json.loads(line) for line in output.splitlines()))
+
+    def test_backup_commands_leave_a_hung_directory(self) -> None:
+        self.run_command("put north/hung/a text")
+        self.run_command("backup create hung north/hung/")
+        # Opening a FIFO blocks until it has a writer.
+        for path in [*(self.directory / "hung").glob("base-*/*"), self.directory / "hung/catalog"]:
+            path.unlink()
+            os.mkfifo(path)
+        for name in ("verify", "restore", "create"):
+            self.assertIn("has not answered", self.run_command(f"backup {name} hung --store-timeout 1", exit_code=1))
 
     def test_lost_output_is_an_error(self) -> None:
         for size in (10, 100000):

@@ -33,6 +33,7 @@ struct StoreState {
   uint64_t removal_count = 0;
   // Gets the prefix. It may change `objects`.
   std::function<void(const std::string&)> after_listing = [](const std::string&) {};
+  std::function<void()> before_removal = [] {};
 
   void apply_late_writes() {
     const std::scoped_lock lock(mutex);
@@ -63,7 +64,7 @@ class FaultyStore final : public ObjectStore {
     state_.after_listing(prefix);
     if (state_.has_empty_listings) names.clear();
     if (fault == 0) return names;
-    // A listing is the only way to find a marker, so the store may fail it, but not omit one.
+    // Nothing can find a marker that both a listing and the reads deny, so this listing only fails.
     if (fault % 4 == 0 || names.empty() || prefix == "restore-") return make_outage();
     const auto position = names.begin() + static_cast<ptrdiff_t>(fault / 4 % names.size());
     if (fault % 4 == 1) names.clear();
@@ -119,6 +120,7 @@ class FaultyStore final : public ObjectStore {
   Result<> remove_object(const std::string& name) override {
     const std::scoped_lock lock(state_.mutex);
     return apply_write(name, [&state = state_, name]() -> Result<> {
+      state.before_removal();
       if (state.objects.erase(name) == 0) return {};
       ++state.removal_count;
       state.is_full = false;

@@ -1,6 +1,9 @@
 #include "backup/repository.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include <fstream>
 
 #include "backup/base_writer.h"
 #include "backup/moment_source.h"
@@ -771,6 +774,63 @@ TEST_F(RepositoryTest, ExpiryHonoursMarkersAndListedRestores) {
     run_maintenance(repository, 0us, is_full);
     EXPECT_FALSE(fs::exists(location_ / "base-0000000001"));
   }
+}
+
+TEST_F(RepositoryTest, ExpiryHonoursAMarkerThatListingsOmit) {
+  for (const bool is_full : {false, true}) {
+    StoreState state{.has_empty_listings = true};
+    Repository repository = open_in_memory(state);
+    ASSERT_TRUE(repository.write_catalog({}) && add_base(repository, 1) && add_base(repository, 4));
+    add_segments(repository, 0, 7);
+    ASSERT_TRUE(repository.create_marker({5, 6}, {}) && repository.create_marker({2, 6}, {}) &&
+                repository.create_marker({4, 6}, {}));
+    run_maintenance(repository, 0us, is_full);
+    EXPECT_TRUE(is_restorable(open_in_memory(state), 2));
+    ASSERT_TRUE(repository.remove_marker({2, 6}));
+    run_maintenance(repository, 0us, is_full);
+    EXPECT_FALSE(is_restorable(open_in_memory(state), 2));
+  }
+}
+
+TEST_F(RepositoryTest, FullDirectoryStoresTheExpiryAsSoonAsItFits) {
+  StoreState state;
+  Repository repository = open_in_memory(state);
+  ASSERT_TRUE(repository.write_catalog({}) && add_base(repository, 1) && add_base(repository, 4));
+  add_segments(repository, 0, 7);
+  const std::string catalog = state.objects.at("catalog");
+  state.is_full = true;
+  state.before_removal = [&] { EXPECT_EQ(state.objects.at("catalog") == catalog, state.is_full); };
+  run_maintenance(repository, 0us, true);
+  EXPECT_GT(state.removal_count, 1);
+}
+
+TEST_F(RepositoryTest, TimeIsRefusedWhileTheVersionsAreAheadOfTheFollowersClock) {
+  constexpr Timestamp kSecond = 1'000'000;
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1));
+  wire::ChangeSegment segment;
+  for (uint64_t index = 0; index < 30; ++index) {
+    // The clocks are 100 s ahead for a moment. Release 0.3.0 wrote the first segments.
+    segment.set_write_micros(index < 3 ? 0 : 10 * index * kSecond);
+    segment.set_complete_version((index < 10 ? 10 * index : std::max<uint64_t>(190 + index, 10 * index)) *
+                                 kSecond);
+    ASSERT_TRUE(repository.create_segment(index, segment));
+  }
+  for (const Timestamp second : {15, 25, 50, 95, 100, 225, 290})
+    EXPECT_TRUE(check_time_matches_version(repository, second * kSecond)) << second;
+  const Result<> checked = check_time_matches_version(repository, 155 * kSecond);
+  ASSERT_FALSE(checked);
+  EXPECT_THAT(checked.error().message, testing::HasSubstr("00:02:30.000000Z at version 205000000"));
+}
+
+// Opening a FIFO blocks until it has a writer.
+TEST_F(RepositoryTest, ReadOfAHungDirectoryTimesOut) {
+  create_repository();
+  const fs::path path = location_ / "catalog";
+  fs::remove(path);
+  ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
+  EXPECT_EQ(Repository::open(location_, key_file_, 10ms).error().code, ErrorCode::kUnavailable);
+  std::ofstream(path).close();
 }
 
 // The marker appears after any number of the follower's listings, as long as the catalog has its moment.
