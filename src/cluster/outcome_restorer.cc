@@ -44,6 +44,17 @@ wire::StoredOutcome revert_commit(wire::StoredOutcome commit) {
   return commit;
 }
 
+// `lists` are spans of one commit, and not empty. A key whose states differ is uncertain.
+WriteSpans merge_spans(std::span<const WriteSpans> lists) {
+  WriteSpans merged = lists.front();
+  for (const WriteSpans& spans : lists.subspan(1)) {
+    merged = update_spans(
+        merged, spans, KeyRange::from_prefix(""),
+        [](const KeyRange&, WriteState left, WriteState right) { return left == right ? left : kUncertain; });
+  }
+  return merged;
+}
+
 auto find_commit(auto& commits, const wire::StoredOutcome& commit) {
   return std::ranges::find_if(
       commits, [&](const wire::StoredOutcome& other) { return is_same_commit(other, commit); });
@@ -92,16 +103,24 @@ void add_old_commit_spans(wire::StoredOutcome& outcome, const std::vector<Restor
   outcome.set_key_spans(encode_spans(trace_old_commit(outcome, old_restores)));
 }
 
+WriteSpans find_commit_spans(const std::optional<wire::StoredOutcome>& cell,
+                             const wire::StoredOutcome& commit) {
+  if (!cell) return {};
+  if (is_same_commit(*cell, commit)) return decode_spans(*cell);
+  const auto other = find_commit(cell->other_commits(), commit);
+  return other == cell->other_commits().end() ? WriteSpans() : decode_spans(*other);
+}
+
 bool restore_commit(std::optional<wire::StoredOutcome>& cell, wire::StoredOutcome commit,
-                    const KeyRange& range) {
+                    const KeyRange& range, std::span<const WriteSpans> sibling_spans) {
   std::vector<wire::StoredOutcome> commits = cell ? list_commits(*cell) : std::vector<wire::StoredOutcome>();
   auto stored = find_commit(commits, commit);
   const bool is_new = stored == commits.end();
   // Disk format 2 may have the commit in another volume, where the restore has read its other keys.
   if (is_new) stored = commits.insert(stored, is_old_outcome(commit) ? commit : revert_commit(commit));
-  std::string spans =
-      encode_spans(update_spans(decode_spans(*stored), decode_spans(commit), range,
-                                [](const KeyRange&, WriteState, WriteState state) { return state; }));
+  std::string spans = encode_spans(update_spans(
+      is_new && !sibling_spans.empty() ? merge_spans(sibling_spans) : decode_spans(*stored),
+      decode_spans(commit), range, [](const KeyRange&, WriteState, WriteState state) { return state; }));
   const bool is_changed = spans != stored->key_spans() || (is_new && is_old_outcome(commit));
   // A cell that was created with another keyspace's results gets its own.
   const bool gains_results = stored->response().results().empty() && !commit.response().results().empty();

@@ -16,10 +16,15 @@ WriteSpans trace_old_commit(const wire::StoredOutcome& outcome, const std::vecto
 // if it had affected the commit, and so does not count.
 void add_old_commit_spans(wire::StoredOutcome& outcome, const std::vector<RestoreEntry>& restores);
 
+// The spans of `commit` in `cell`; empty if the cell lacks the commit.
+WriteSpans find_commit_spans(const std::optional<wire::StoredOutcome>& cell,
+                             const wire::StoredOutcome& commit);
+
 // Gives the keys in `range` of one commit in `cell` the states that they have in `commit`. If the cell lacks
-// the commit, its other keys are reverted. Returns whether the cell changed.
+// the commit, each other key gets the state on which `sibling_spans`, from its other cells, agree. It is
+// uncertain if they differ, and reverted if there are none. Returns whether the cell changed.
 bool restore_commit(std::optional<wire::StoredOutcome>& cell, wire::StoredOutcome commit,
-                    const KeyRange& range);
+                    const KeyRange& range, std::span<const WriteSpans> sibling_spans);
 
 enum class RestorePhase : uint8_t {
   // Before the first record is written.

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cluster/outcome_restorer.h"
+#include "cluster/timestamp_samples.h"
 #include "common/keys.h"
 #include "common/text.h"
 
@@ -32,6 +33,14 @@ std::vector<OutcomeCellId> select_cells(const ClusterMap& map, const v1::PutOutc
   return ids;
 }
 
+// Whether another restore may have skipped a cell, because its keyspace did not exist yet.
+bool follows_other_restore(const RestoreList& restores, const v1::Restore& restore) {
+  return std::ranges::any_of(restores, [&](const v1::Restore& other) {
+    return other.id() != restore.id() &&
+           (other.begin_version() != restore.begin_version() || other.records_version() != 0);
+  });
+}
+
 class OutcomeWriter : public std::enable_shared_from_this<OutcomeWriter> {
  public:
   // One commit, failure or abort for one cell.
@@ -48,20 +57,25 @@ class OutcomeWriter : public std::enable_shared_from_this<OutcomeWriter> {
         context_(context),
         restore_id_(restore.id()),
         range_(KeyRange::from_bounds(restore)),
+        follows_other_restore_(follows_other_restore(backend.map.get_settings().restores(), restore)),
         precedes_records_(precedes_records),
         entries_(std::move(entries)),
         done_(std::move(done)) {}
 
-  void read_cells() {
+  void start() {
     std::vector<OutcomeCellId> ids;
     for (const Entry& entry : entries_) std::ranges::copy(entry.selected_cells, std::back_inserter(ids));
+    read_cells(ids);
+  }
+
+ private:
+  void read_cells(const std::vector<OutcomeCellId>& ids) {
     backend_.read_cells(
         context_, ids, [self = shared_from_this(), ids](Result<std::vector<OutcomeCell>> cells) {
           cells ? self->handle_cells(ids, *cells) : self->done_(tl::unexpected(cells.error()));
         });
   }
 
- private:
   void handle_cells(const std::vector<OutcomeCellId>& ids, std::vector<OutcomeCell>& cells) {
     const wire::ClusterSettings& settings = backend_.map.get_settings();
     // A stalled task may mark a cell after the restore has made it certain. The replies have brought this
@@ -78,18 +92,49 @@ class OutcomeWriter : public std::enable_shared_from_this<OutcomeWriter> {
       if (!restores) restores = decode_restores(settings.restores(), get_cluster_identity(settings));
       add_old_commit_spans(*cell.outcome, *restores);
     }
-    write_next_cells();
+    std::set<OutcomeCellId> unread_ids;
+    for (const Entry& entry : entries_) {
+      for (OutcomeCellId& id : list_sibling_cells(entry)) {
+        if (!cells_.contains(id)) unread_ids.insert(std::move(id));
+      }
+    }
+    unread_ids.empty() ? write_next_cells() : read_cells({unread_ids.begin(), unread_ids.end()});
+  }
+
+  // All cells of the entry's commit, if a selected one lacks it while the others may know its other keys.
+  [[nodiscard]] std::vector<OutcomeCellId> list_sibling_cells(const Entry& entry) const {
+    const auto lacks_commit = [&](const OutcomeCellId& id) {
+      return find_commit_spans(cells_.at(id).outcome, entry.outcome).empty();
+    };
+    if (!follows_other_restore_ || !is_committed(entry.outcome) ||
+        std::ranges::none_of(entry.selected_cells, lacks_commit))
+      return {};
+    return select_cells(backend_.map, {}, entry.cell, entry.outcome);
+  }
+
+  [[nodiscard]] std::vector<WriteSpans> list_sibling_spans(const Entry& entry) const {
+    std::vector<WriteSpans> lists;
+    for (const OutcomeCellId& id : list_sibling_cells(entry)) {
+      const auto cell = cells_.find(id);
+      // A restore may have missed an expired cell.
+      if (cell == cells_.end() || cell->second.version < get_expiry_timestamp(backend_.map.get_settings()))
+        continue;
+      if (WriteSpans spans = find_commit_spans(cell->second.outcome, entry.outcome); !spans.empty())
+        lists.push_back(std::move(spans));
+    }
+    return lists;
   }
 
   // Returns whether the cell `id` must be written.
-  bool update_cell(const OutcomeCellId& id, const Entry& entry) {
+  bool update_cell(const OutcomeCellId& id, const Entry& entry, std::span<const WriteSpans> sibling_spans) {
     std::optional<wire::StoredOutcome>& stored = cells_.at(id).outcome;
     wire::StoredOutcome outcome = entry.outcome;
     if (id != entry.cell && !outcome.result_keyspaces().empty()) outcome.mutable_response()->clear_results();
     // The start of a restore has reached only the owners in its keyspaces. Any other owner may still admit
     // the writes of a replaced restore, until it has admitted one of this.
     const bool needs_fence = precedes_records_ && stored && id.keyspace != entry.cell.keyspace;
-    if (is_committed(outcome)) return restore_commit(stored, std::move(outcome), range_) || needs_fence;
+    if (is_committed(outcome))
+      return restore_commit(stored, std::move(outcome), range_, sibling_spans) || needs_fence;
     if (stored && !is_replaced_by(*stored, outcome)) return false;
     stored = std::move(outcome);
     return true;
@@ -99,8 +144,9 @@ class OutcomeWriter : public std::enable_shared_from_this<OutcomeWriter> {
     std::set<OutcomeCellId> changed_ids;
     for (size_t bytes = 0; !entries_.empty() && bytes < kCommitBytes && changed_ids.size() < kCommitCellCount;
          entries_.pop_front()) {
+      const std::vector<WriteSpans> sibling_spans = list_sibling_spans(entries_.front());
       for (const OutcomeCellId& id : entries_.front().selected_cells) {
-        if (update_cell(id, entries_.front()) && changed_ids.insert(id).second)
+        if (update_cell(id, entries_.front(), sibling_spans) && changed_ids.insert(id).second)
           bytes += cells_.at(id).outcome->ByteSizeLong();
       }
     }
@@ -125,6 +171,7 @@ class OutcomeWriter : public std::enable_shared_from_this<OutcomeWriter> {
   const RequestContext context_;
   const std::string restore_id_;
   const KeyRange range_;
+  const bool follows_other_restore_;
   const bool precedes_records_;
   std::deque<Entry> entries_;
   const Completion<v1::PutOutcomesResponse> done_;
@@ -162,7 +209,7 @@ void write_restored_outcomes(const OutcomeBackend& backend, RequestContext conte
   }
   std::make_shared<OutcomeWriter>(backend, context, *restore, request.precedes_records(), std::move(entries),
                                   std::move(done))
-      ->read_cells();
+      ->start();
 }
 
 }  // namespace twinstore

@@ -67,6 +67,24 @@ TEST_F(RestoredOutcomeTest, RestoreOfAMutatedKeyspaceReachesTheNameInAnother) {
   EXPECT_EQ(describe_reply(cluster_.look_up_name("id", "north/license")), kNotFound);
 }
 
+TEST_F(RestoredOutcomeTest, CellInAKeyspaceThatWasAddedLaterGetsTheStatesOfTheOtherKeys) {
+  for (const std::string outcome_key : {"", "north/a"}) {
+    v1::CommitRequest request = make_request("id" + outcome_key, {"north/a", "south/a"});
+    request.set_outcome_key(outcome_key);
+    ASSERT_EQ(commit(request), kCommitted);
+    OutcomeModel target({"other", 2}, 2 * kFirstVersion);
+    target.restore_backup(cluster_.create_backup(), "north/");
+    // A restore stores nothing in a keyspace that does not exist.
+    std::erase_if(target.state.cells, [&](const auto& cell) {
+      return target.get_map().find_volume_keyspace(cell.first.first)->name() == "south";
+    });
+    target.restore_backup(cluster_.create_backup(), "south/");
+    EXPECT_EQ(describe_reply(target.commit(request)), kCommitted);
+    EXPECT_EQ(describe_reply(target.look_up_key(request.transaction_id(), "south/a")), kCommitted);
+    EXPECT_EQ(target.commit_count, 0);
+  }
+}
+
 TEST_F(RestoredOutcomeTest, InterruptedRestoreBlocksItsRangeAndPromisesNothingAboutItsChanges) {
   const v1::CommitRequest saved = make_request("saved", {"north/a"});
   ASSERT_EQ(commit(saved), kCommitted);
