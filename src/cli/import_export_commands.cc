@@ -38,8 +38,10 @@ struct FileArguments {
   bool is_bulk_load = false;
   std::string rejects_path;
 
-  [[nodiscard]] RecordFormat get_format() const {
-    const bool has_csv_name = absl::AsciiStrToLower(path).ends_with(".csv");
+  [[nodiscard]] RecordFormat get_format() const { return get_file_format(path); }
+
+  [[nodiscard]] RecordFormat get_file_format(const std::string& file_path) const {
+    const bool has_csv_name = absl::AsciiStrToLower(file_path).ends_with(".csv");
     return {format_name.empty() ? has_csv_name : format_name == "csv",
             delimiter == "tab" ? '\t' : delimiter[0], should_overwrite && !ignores_versions};
   }
@@ -176,11 +178,12 @@ Result<int> import_file(const FileArguments& arguments) {
                              arguments.ignores_versions ? " --ignore-versions" : "", job_id, arguments.path));
   if (const Result<> unchanged = check_file_unchanged(); !unchanged)
     return make_error(unchanged.error().code, "{}\nNothing was imported.", unchanged.error().message);
-  RejectsFile rejects(get_rejects_path(arguments, job_id), arguments.get_format());
+  const std::filesystem::path rejects_path = get_rejects_path(arguments, job_id);
+  RejectsFile rejects(rejects_path, arguments.get_file_format(rejects_path));
   const auto reject_row = [&](const RecordRow& row, uint64_t stored_version) {
     fmt::print(stderr, "{}:{}: skipped, because {} {}\n", arguments.path, row.line_number,
                quote_text(row.record.key()), describe_conflict(arguments, row, stored_version));
-    return rejects.append_row(row);
+    return rejects.append_row(row, stored_version);
   };
   Importer importer(
       **client, arguments.client->get_call_options(), job_id, arguments.should_overwrite,

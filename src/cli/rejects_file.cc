@@ -6,14 +6,17 @@
 
 namespace twinstore {
 
-Result<> RejectsFile::append_row(const RecordRow& row) {
+Result<> RejectsFile::append_row(const RecordRow& row, uint64_t stored_version) {
   std::string text;
   if (!file_) {
     const int descriptor = open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
     if (descriptor >= 0) file_.reset(fdopen(descriptor, "w"));
     text = format_file_header(format_);
   }
-  append_record(row.record, row.expected_version, format_, text);
+  const bool needs_version = format_.is_csv && ends_with_space(row.record.key());
+  append_record(row.record,
+                needs_version ? row.expected_version.value_or(stored_version) : row.expected_version, format_,
+                text);
   if (file_ && std::fwrite(text.data(), 1, text.size(), file_.get()) == text.size() &&
       std::fflush(file_.get()) == 0)
     return {};

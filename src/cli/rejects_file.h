@@ -14,7 +14,8 @@ class RejectsFile {
   RejectsFile(std::filesystem::path path, RecordFormat format) : path_(std::move(path)), format_(format) {}
 
   // Fails if `path` existed before the first row. The row is not buffered, so an interrupted import keeps it.
-  Result<> append_row(const RecordRow& row);
+  // A row that lacks a version and needs one gets `stored_version`.
+  Result<> append_row(const RecordRow& row, uint64_t stored_version);
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
 
  private:

@@ -92,7 +92,7 @@ void TransactionContext::add_reads(google::protobuf::RepeatedPtrField<v1::Record
   for (v1::Record& record : records) {
     if (!is_known(record.key())) reads_[record.key()].Swap(&record);
   }
-  if (reads_.size() + ranges_.size() > kMaxOperationCount) {
+  if (reads_.size() > kMaxOperationCount) {
     record_error({ErrorCode::kInvalidArgument,
                   fmt::format("the transaction has read more than {} records", kMaxOperationCount)});
   }

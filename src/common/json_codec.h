@@ -17,9 +17,9 @@ class value;  // NOLINT(readability-identifier-naming): Boost chose the name.
 
 namespace twinstore {
 
-// Bounds the memory that decoding a request takes. An operation has at most five JSON values and one
-// top-level protobuf field.
-inline constexpr size_t kMaxElementCount = 8 * kMaxOperationCount;
+// Bounds the memory that decoding a request takes. A mutation has at most five JSON values, a condition on a
+// key has three, and each is one top-level protobuf field.
+inline constexpr size_t kMaxElementCount = 9 * kMaxOperationCount;
 Result<> check_element_count(size_t count);
 
 // Includes the scalar and repeated fields that have their default value, such as "version": "0".

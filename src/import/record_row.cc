@@ -75,6 +75,8 @@ std::string get_json_text(const json::value& value) {
 
 }  // namespace
 
+bool ends_with_space(std::string_view key) { return key.ends_with(' ') || key.ends_with("\u00a0"); }
+
 Result<RecordRow> parse_json_row(std::string_view line, bool reads_version) {
   json::error_code error;
   const json::value document = json::parse(line, error);
@@ -152,7 +154,7 @@ Result<RecordRow> CsvColumns::parse_row(const std::vector<std::string>& fields, 
     if (name == "value") value = fields[index];
   }
   // A row with a version is from an export, so its key is not a typing error.
-  if (version.empty() && (key.ends_with(' ') || key.ends_with("\u00a0"))) {
+  if (version.empty() && ends_with_space(key)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "key {} ends with a space; remove it, or if it is intended give the row a version",
                       quote_text(key));

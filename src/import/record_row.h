@@ -22,6 +22,9 @@ struct RecordRow {
   std::optional<uint64_t> expected_version = std::nullopt;
 };
 
+// A CSV row with such a key needs a version.
+bool ends_with_space(std::string_view key);
+
 // Leaves the line number unset. Without `reads_version` it ignores the row's version, even an invalid one.
 Result<RecordRow> parse_json_row(std::string_view line, bool reads_version);
 

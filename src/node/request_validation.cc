@@ -80,6 +80,12 @@ Result<> validate_condition(const v1::Condition& condition, const ClusterMap& ma
                     size, kMaxKeyBytes + 1);
 }
 
+Result<> validate_max_count(std::string_view fields, size_t count, size_t max_count) {
+  if (count <= max_count) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the request has {} {}; the limit is {}", count, fields,
+                    max_count);
+}
+
 Result<> validate_conditions(const v1::CommitRequest& request, const ClusterMap& map) {
   size_t range_count = 0;
   for (int index = 0; index < request.conditions_size(); ++index) {
@@ -87,9 +93,10 @@ Result<> validate_conditions(const v1::CommitRequest& request, const ClusterMap&
       return prepend_path(fmt::format("conditions[{}]", index), valid.error());
     range_count += request.conditions(index).prefix().empty() ? 0 : 1;
   }
-  if (range_count <= kMaxRangeConditionCount) return {};
-  return make_error(ErrorCode::kInvalidArgument, "the request has {} range conditions; the limit is {}",
-                    range_count, kMaxRangeConditionCount);
+  return validate_max_count("range conditions", range_count, kMaxRangeConditionCount).and_then([&] {
+    return validate_max_count("conditions on keys", request.conditions_size() - range_count,
+                              kMaxOperationCount);
+  });
 }
 
 Result<> validate_outcome_key(const std::string& key, const ClusterMap& map) {
@@ -169,8 +176,9 @@ Result<> validate_request(const v1::GetRequest& request, const ClusterMap& map) 
 }
 
 Result<> validate_request(const v1::CommitRequest& request, const ClusterMap& map) {
-  const size_t operation_count = request.conditions_size() + request.mutations_size();
-  if (auto valid = validate_operation_count("conditions and mutations", operation_count); !valid)
+  if (request.conditions().empty() && request.mutations().empty())
+    return make_error(ErrorCode::kInvalidArgument, "the request has 0 conditions and mutations");
+  if (auto valid = validate_max_count("mutations", request.mutations_size(), kMaxOperationCount); !valid)
     return valid;
   if (auto valid = validate_transaction_id(request.transaction_id(), request.mutations_size() > 0); !valid) {
     return valid;

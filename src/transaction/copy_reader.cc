@@ -16,6 +16,8 @@ constexpr Duration kMinRemainingTime = 4 * kCopyTimeout;
 
 }  // namespace
 
+CopyReader::CopyReader(const NodeContext& context) : context_(context), recent_writes_(kRecentWriteCount) {}
+
 DiskId CopyReader::choose_copy(VolumeId volume) const {
   const ClusterMap& map = context_.map;
   const NodeId owner = map.find_owner_node(volume);
@@ -40,7 +42,6 @@ bool CopyReader::has_recent_write(std::string_view key) const {
 }
 
 void CopyReader::record_commit(const v1::CommitRequest& request) {
-  if (recent_writes_.empty()) return;
   const Time expiry = context_.runtime.get_task_time() + context_.commit_limits.recent_write_period;
   for (const v1::Mutation& mutation : request.mutations()) {
     const uint64_t hash = compute_placement_hash(mutation.key());
@@ -49,10 +50,7 @@ void CopyReader::record_commit(const v1::CommitRequest& request) {
 }
 
 bool CopyReader::try_read(const RequestContext& request, wire::CopyRead read, Callback done) {
-  if (recent_writes_.empty()) {
-    recent_writes_.resize(kRecentWriteCount);
-    next_id_ = context_.runtime.generate_random();
-  }
+  if (next_id_ == 0) next_id_ = context_.runtime.generate_random();
   const DiskId disk = choose_copy(read.volume());
   if (disk == 0 || read.keys_size() > kMaxCopyRecordCount ||
       request.deadline < context_.runtime.get_task_time() + kMinRemainingTime ||

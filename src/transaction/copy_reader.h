@@ -14,7 +14,7 @@ class CopyReader {
   // It gets nothing if the owner must answer. It never runs inline.
   using Callback = std::function<void(std::optional<wire::CopyReadReply>)>;
 
-  explicit CopyReader(const NodeContext& context) : context_(context) {}
+  explicit CopyReader(const NodeContext& context);
 
   // `read` has the volume, and keys or a range. Returns false, and drops `done`, if no copy is worth asking.
   bool try_read(const RequestContext& request, wire::CopyRead read, Callback done);
@@ -37,7 +37,7 @@ class CopyReader {
   [[nodiscard]] bool has_recent_write(std::string_view key) const;
 
   const NodeContext& context_;
-  // Direct-mapped, since a lost entry costs only a retry. Empty until the first read.
+  // Direct-mapped, since a lost entry costs only a retry.
   std::vector<RecentWrite> recent_writes_;
   // Random from the first read on, so that a reply to an earlier process matches nothing.
   uint64_t next_id_ = 0;

@@ -78,6 +78,25 @@ TEST_F(ApiServiceTest, ChecksProtobufRequestsAtTheLimits) {
   EXPECT_EQ(find_header(send_request(request).headers, "content-type"), "application/proto");
 }
 
+TEST_F(ApiServiceTest, LimitsConditionsAndMutationsSeparately) {
+  v1::CommitRequest request;
+  request.set_transaction_id("id");
+  for (size_t index = 0; index < kMaxOperationCount; ++index) {
+    v1::Mutation& mutation = *request.add_mutations();
+    mutation.set_key(fmt::format("north/{}", index));
+    mutation.mutable_add()->set_return_value(true);
+    request.add_conditions()->set_key(mutation.key());
+    if (index < kMaxRangeConditionCount) request.add_conditions()->set_prefix("north/{tag}/");
+  }
+  EXPECT_TRUE(validate_request(request, map));
+  request.add_conditions()->set_key("north/a");
+  EXPECT_EQ(validate_request(request, map).error().message,
+            "the request has 10001 conditions on keys; the limit is 10000");
+  request.add_mutations();
+  EXPECT_EQ(validate_request(request, map).error().message,
+            "the request has 10001 mutations; the limit is 10000");
+}
+
 TEST_F(ApiServiceTest, RefusesAnOutcomeScanThatStartsAmongRecords) {
   for (const char* token : {"Bearer office", "Bearer writer"}) {
     expect_refusal(

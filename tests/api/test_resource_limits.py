@@ -175,7 +175,7 @@ class MemoryLimitTest(NodeTestCase):
             mutation = encode_field(1, b"north/a") + encode_field(4, b"") + padding
             status, body = self.call_method("Commit", encode_field(1, b"unknown") + encode_field(3, mutation))
             self.assertEqual(status, 400)
-            self.assertIn(b"more than 80000 elements", body)
+            self.assertIn(b"more than 90000 elements", body)
 
 
 if __name__ == "__main__":

@@ -171,6 +171,21 @@ TEST_F(TransactionFunctionTest, CopyLeavesRecentWritesAndLargeValuesToTheOwner) 
   get_network().remove_fault(fault);
 }
 
+TEST_F(TransactionFunctionTest, FirstCopyReadOfANodeHasItsOwnWrite) {
+  ASSERT_TRUE(is_committed(wait_for_commit(start_commit(make_put("old", kKey, "old"), get_owner()))));
+  wait_for_copies();
+  const FaultId fault = hold_volume_appends();
+  ASSERT_TRUE(is_committed(wait_for_commit(start_commit(make_put("new", kKey, "new"), 4))));
+  v1::GetRequest request;
+  request.add_keys(kKey);
+  request.set_nearest_copy(true);
+  Client& client = get_cluster().add_client(kSouth, {4});
+  const auto response =
+      get_scenario().wait_for_call<v1::GetResponse>([&](auto done) { client.get(request, {}, done); });
+  EXPECT_EQ(response.value().records(0).value().text(), "new");
+  get_network().remove_fault(fault);
+}
+
 // The copy has the later add alone. The earlier one keeps the version, so the condition would hold.
 TEST_F(TransactionFunctionTest, R3_CopyDoesNotReturnASumThatLacksAnEarlierAdd) {
   const FaultId fault = hold_selected_messages(make_decision_selector("earlier"));

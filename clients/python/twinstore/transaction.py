@@ -62,7 +62,7 @@ class Footprint:
         for record in map(decode_record, response["records"]):
             if not self.is_known(record.key):
                 self.reads[record.key] = record
-        if len(self.reads) + len(self.ranges) > MAX_READ_COUNT:
+        if len(self.reads) > MAX_READ_COUNT:
             raise TwinstoreError("invalid_argument", f"the transaction has read more than {MAX_READ_COUNT} records")
 
     def get_visible_record(self, key: str) -> Record:

@@ -95,7 +95,7 @@ export class Footprint {
   addReads({ records, mayBeStale }: GetResponse | ScanResponse): void {
     this.mayBeStale ||= mayBeStale;
     for (const record of records) if (!this.isKnown(record.key)) this.reads.set(record.key, { ...record });
-    if (this.reads.size + this.ranges.length > MAX_READ_COUNT) refuseCall(`the transaction has read more than ${MAX_READ_COUNT} records`);
+    if (this.reads.size > MAX_READ_COUNT) refuseCall(`the transaction has read more than ${MAX_READ_COUNT} records`);
   }
 
   getVisibleRecord(key: string): Record {

@@ -206,7 +206,7 @@ public final class Transaction {
     for (Record read : records) {
       if (!isKnown(read.getKey())) reads.put(read.getKey(), read);
     }
-    if (reads.size() + ranges.size() > MAX_READ_COUNT)
+    if (reads.size() > MAX_READ_COUNT)
       throw refuseCall("the transaction has read more than " + MAX_READ_COUNT + " records");
   }
 

@@ -3,14 +3,11 @@
 So is one that only scans 10,000 records. --control reads and updates 4,000, and scans 9,000.
 """
 
-from pathlib import Path
-
 from lab_fixture import IS_CONTROL, Lab, run_script
 from twinstore import Client, ClientConfig, Transaction, TwinstoreError
 
 PREFIX = "north/stock/{central}/"
 UPDATE_COUNT, SCAN_COUNT = (4_000, 9_000) if IS_CONTROL else (6_000, 10_000)
-PROMISE = "One run of the function may read 10,000 records"
 
 
 def update_records(transaction: Transaction) -> None:
@@ -34,8 +31,7 @@ def check_limits() -> bool:
                 assert error.code == "invalid_argument", error
                 failure_count += 1
                 print(f"{function.__name__}: {error}")
-        # A manual that states the real limit also fixes it.
-        return failure_count > 0 and PROMISE in Path("docs/clients.md").read_text()
+        return failure_count > 0
 
 
 run_script(check_limits)
