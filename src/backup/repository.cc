@@ -134,7 +134,7 @@ Result<uint64_t> find_first_index(uint64_t first, uint64_t end,
 }
 
 Result<Repository> Repository::open(const std::string& location, const std::filesystem::path& key_file,
-                                    Duration directory_timeout) {
+                                    std::optional<Duration> directory_timeout) {
   if (key_file.empty() && location.starts_with(kS3Scheme))
     return make_error(ErrorCode::kInvalidArgument, "{} needs --key-file, as every backup in S3 does",
                       location);
@@ -143,7 +143,8 @@ Result<Repository> Repository::open(const std::string& location, const std::file
   if (!cipher) return tl::unexpected(cipher.error());
   Result<std::unique_ptr<ObjectStore>> store = open_object_store(location);
   if (!store) return tl::unexpected(store.error());
-  if (!location.starts_with(kS3Scheme)) store = add_store_timeout(std::move(*store), directory_timeout);
+  if (directory_timeout && !location.starts_with(kS3Scheme))
+    store = add_store_timeout(std::move(*store), *directory_timeout);
   return open(location, std::move(*store), std::move(*cipher)).map_error([&](Error error) {
     if (error.code == ErrorCode::kDataLoss && key_file.empty())
       error.message += "; an encrypted backup needs --key-file";
@@ -165,7 +166,7 @@ Result<Repository> Repository::open(std::string location, std::unique_ptr<Object
 
 Result<Repository> Repository::open_existing(const std::string& location,
                                              const std::filesystem::path& key_file,
-                                             Duration directory_timeout) {
+                                             std::optional<Duration> directory_timeout) {
   Result<Repository> repository = open(location, key_file, directory_timeout);
   if (!repository || !repository->id_.empty()) return repository;
   return make_error(ErrorCode::kNotFound, "{} holds no backup", location);

@@ -16,7 +16,6 @@ using RepositoryBase = wire::RepositoryCatalog::Base;
 
 // An object ends with the first page that reaches this size.
 inline constexpr size_t kTargetObjectBytes = size_t{16} << 20;
-inline constexpr Duration kDefaultDirectoryTimeout = 120s;
 
 // Tells the follower that a restore or an undo needs a moment.
 struct RestoreMarker {
@@ -42,12 +41,12 @@ class Repository {
   // `key_file`, the objects are not secret. `directory_timeout` is for add_store_timeout(); S3 has timeouts
   // of its own.
   static Result<Repository> open(const std::string& location, const std::filesystem::path& key_file,
-                                 Duration directory_timeout = kDefaultDirectoryTimeout);
+                                 std::optional<Duration> directory_timeout = std::nullopt);
   static Result<Repository> open(std::string location, std::unique_ptr<ObjectStore> store,
                                  ObjectCipher cipher);
   // Fails if there is no catalog.
   static Result<Repository> open_existing(const std::string& location, const std::filesystem::path& key_file,
-                                          Duration directory_timeout = kDefaultDirectoryTimeout);
+                                          std::optional<Duration> directory_timeout = std::nullopt);
 
   [[nodiscard]] const std::string& get_location() const { return location_; }
   [[nodiscard]] bool is_directory() const;

@@ -17,7 +17,7 @@ struct RepositoryArguments {
   std::string work_directory = ".";
   bool accepts_unchecked_base = false;
   bool omits_marker = false;
-  uint32_t store_timeout_seconds = kDefaultDirectoryTimeout / 1s;
+  uint32_t store_timeout_seconds = 120;
 
   [[nodiscard]] Duration get_store_timeout() const { return store_timeout_seconds * 1s; }
   // Warns on stderr of a lost segment.
