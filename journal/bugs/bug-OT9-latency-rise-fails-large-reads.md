@@ -14,4 +14,4 @@ After the rise, all of about 90 Gets in 10 s succeed (three runs). With the jitt
 
 **Cost.** After a large rise, transfers are slow for 1 to 3 s. The decision lists the other costs.
 
-**Tests.** `tests/regression/latency_rise_fails_large_reads.py`, `LinkReadTest.LargeGetsUseTheLinkAfterItsLatencyRises` and `CongestionWindowTest.*`.
+**Tests.** `tests/regression/latency_rise_fails_large_reads.py`, `LinkReadTest.LargeGetsUseTheLinkAfterItsLatencyRises` and `TransferWindowTest.*`.

@@ -1,6 +1,6 @@
 # One congestion window, which probes for its base delay
 
-Model-written. It replaces [the repairs' window](link-window.md) and that of [paced reads](paced-reads.md).
+Model-written. It replaces [the repairs' window](link-window.md) and that of [paced reads](paced-reads.md). The figures and rules for transfers are those before [`TransferWindow`](transfer-window.md).
 
 ## Problem
 

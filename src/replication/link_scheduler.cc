@@ -45,8 +45,20 @@ bool LinkScheduler::is_paced(NodeId receiver, const wire::PeerMessage& message) 
   return fragment_receivers_.contains(receiver) && message.ByteSizeLong() >= kMinPacedBytes;
 }
 
+TransferWindow::Path LinkScheduler::describe_path(NodeId receiver) const {
+  const Duration round_trip = leases_.get_round_trip_time(receiver);
+  const auto site_node_count = std::ranges::count_if(
+      map_.get_nodes(),
+      [site = map_.get_node(node_).site()](const auto& entry) { return entry.second.site() == site; });
+  return {round_trip, std::min(round_trip, min_round_trip_.get_minimum()),
+          static_cast<size_t>(site_node_count)};
+}
+
 void LinkScheduler::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
-  if (heartbeat.accepts_fragments() && map_.are_in_different_sites(node_, sender)) {
+  const bool is_remote = map_.are_in_different_sites(node_, sender);
+  if (const Duration round_trip = leases_.get_round_trip_time(sender); is_remote && round_trip > 0ns)
+    min_round_trip_.add_sample(round_trip, runtime_.now());
+  if (heartbeat.accepts_fragments() && is_remote) {
     fragment_receivers_.insert(sender);
   } else {
     fragment_receivers_.erase(sender);
@@ -127,7 +139,7 @@ bool LinkScheduler::try_send_whole(Connection connection, Ids ids, const wire::P
   in_flight_.send_message(connection.receiver, ids, connection.lane, message);
   wire::PeerMessage empty_fragment;
   transmit_fragment(connection, {}, empty_fragment, bytes);
-  window_.finish_sending(window_bytes_ >= window_.get_bytes());
+  window_.finish_sending(window_bytes_, runtime_.now());
   return true;
 }
 
@@ -135,7 +147,7 @@ void LinkScheduler::send_fragments() {
   window_.start_sending(runtime_.now());
   while (window_bytes_ < window_.get_bytes() && send_next_fragment()) {
   }
-  window_.finish_sending(window_bytes_ >= window_.get_bytes());
+  window_.finish_sending(window_bytes_, runtime_.now());
 }
 
 bool LinkScheduler::send_next_fragment() {
@@ -153,8 +165,7 @@ bool LinkScheduler::send_next_fragment() {
   if (next == flows_.end()) return false;
   auto& [flow_id, flow] = *next;
   const auto message = find_message(flow);
-  const size_t bytes =
-      std::min(get_transfer_fragment_bytes(window_), message->bytes.size() - message->offset);
+  const size_t bytes = std::min(window_.get_fragment_bytes(), message->bytes.size() - message->offset);
   // A flow earns no credit while it is blocked.
   virtual_time_ = std::max(virtual_time_, flow.virtual_time);
   flow.virtual_time = virtual_time_ + static_cast<double>(bytes) / get_weight(flow_id.priority);
@@ -198,12 +209,12 @@ void LinkScheduler::handle_ack(const wire::MessageFragmentAck& ack) {
   const auto entry = unacknowledged_fragments_.find(ack.sequence());
   if (entry == unacknowledged_fragments_.end()) return;
   const Fragment& fragment = entry->second;
-  const Time now = runtime_.now();
-  const Duration round_trip = subtract_loop_delay(
-      now - fragment.send_time, ack.loop_delay_us() * 1us + runtime_.get_load().queueing_delay,
-      leases_.get_round_trip_time(fragment.connection.receiver));
-  window_.handle_ack({fragment.bytes, fragment.send_time, round_trip, elapsed_clock_.get_micros() * 1us},
-                     now);
+  window_.handle_ack({.bytes = fragment.bytes,
+                      .send_time = fragment.send_time,
+                      .loop_delay = ack.loop_delay_us() * 1us + runtime_.get_load().queueing_delay,
+                      .cluster_time = elapsed_clock_.get_micros() * 1us,
+                      .path = describe_path(fragment.connection.receiver)},
+                     runtime_.now());
   sample_bytes_ += fragment.bytes;
   remove_fragment(entry);
   send_fragments();

@@ -6,14 +6,15 @@
 
 #include "cluster/cluster_map.h"
 #include "common/elapsed_clock.h"
+#include "common/rolling_minimum.h"
 #include "replication/in_flight_messages.h"
 #include "replication/lease_table.h"
-#include "replication/pacing/client_transfers.h"
+#include "replication/pacing/transfer_window.h"
 
 namespace twinstore {
 
 // Sends the requests and replies of reads. Large ones for the other site wait here, and cross the link in
-// fragments under a CongestionWindow, so that mirroring never queues behind them. MessageAssembler receives
+// fragments under a TransferWindow, so that mirroring never queues behind them. MessageAssembler receives
 // those.
 //
 // The waiting messages form flows, which share the window by weighted fair queueing.
@@ -41,12 +42,23 @@ class LinkScheduler {
         elapsed_clock_(elapsed_clock),
         in_flight_(in_flight) {}
 
+  // For the reply to `read`, a wire::ScanRead or wire::ChangeRead.
+  template <typename Read>
+  [[nodiscard]] Route make_reply_route(NodeId receiver, Lane lane, const Read& read) const {
+    Route route{receiver, lane, static_cast<WorkClass>(read.priority())};
+    if (read.timeout_ms() == 0) return route;
+    route.share_id = read.office_hash();
+    route.deadline = runtime_.now() + read.timeout_ms() * 1ms;
+    return route;
+  }
   [[nodiscard]] bool is_paced(NodeId receiver, const wire::PeerMessage& message) const;
   // False if `message` would wait so long that its read should get make_refusal() instead.
   [[nodiscard]] bool has_room(const Route& route, const wire::PeerMessage& message) const;
   static Error make_refusal();
   // InFlightMessages contains `ids` until the message has arrived or is lost.
   void send_message(const Route& route, Ids ids, const wire::PeerMessage& message);
+
+  [[nodiscard]] TransferWindow::Path describe_path(NodeId receiver) const;
 
   void handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat);
   void handle_ack(const wire::MessageFragmentAck& ack);
@@ -133,7 +145,9 @@ class LinkScheduler {
   size_t queued_bytes_ = 0;
   std::map<NodeId, size_t> queued_bytes_by_receiver_;
 
-  CongestionWindow window_{kTransferWindowOptions};
+  // Of the heartbeats across the link.
+  RollingMinimum min_round_trip_{10s};
+  TransferWindow window_;
   // By sequence number.
   FragmentMap unacknowledged_fragments_;
   // Of those that are not late.

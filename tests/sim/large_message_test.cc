@@ -22,17 +22,20 @@ class LargeMessageTest : public CommitLogTest {
     });
   }
 
-  // Keeps the messages of `kind` in their senders' queues until 2.5 s after the first large one. Returns the
-  // number of large ones.
+  // Keeps the messages of `kind`, whole or in fragments, in their senders' queues until 2.5 s after the first
+  // large one. Returns the number of large ones.
   int count_queued_copies(Message::KindCase kind, const Task& start_request) {
     const auto count = count_large_messages(kind);
-    const FaultId fault = hold_messages(kind);
+    const auto paced_count = count_paced_messages();
+    const FaultId fault = hold_selected_messages([kind](const Message& message) {
+      return message.kind_case() == kind || message.has_message_fragment();
+    });
     start_request();
-    EXPECT_TRUE(wait_until([&] { return *count > 0; }));
+    EXPECT_TRUE(wait_until([&] { return *count + *paced_count > 0; }));
     run_for(2500ms);
     get_network().remove_fault(fault);
     run_for(2s);
-    return *count;
+    return *count + *paced_count;
   }
 
   // A partitioned scan reads any copies, and another scan the owner.
@@ -251,15 +254,21 @@ TEST_F(LargeMessageTest, SmallReadRepliesInTheNetworkAreNotRepeated) {
   Client& client = get_scenario().add_client({coordinator}).get_client();
   v1::GetRequest request;
   request.add_keys(kKey);
+  const auto read_record = [&] {
+    return get_scenario().wait_for_call<v1::GetResponse>(
+        [&](auto done) { client.get(request, {.timeout = 20s}, std::move(done)); });
+  };
   for (const size_t value_bytes : {10, 60'000}) {
     ASSERT_TRUE(put_text(std::string(value_bytes, 'x')));
+    // The owner's window then knows the link's capacity, and sends the replies whole.
+    ASSERT_TRUE(read_record());
+    run_for(1s);
     const FaultId fault = get_network().add_fault(
         {.sources = nodes, .targets = nodes, .selector = is_reply, .extra_latency = 2500ms});
     const auto reply_count = count_messages(is_reply);
     scanned_count_ = 0;
     start_scan(coordinator);
-    EXPECT_TRUE(get_scenario().wait_for_call<v1::GetResponse>(
-        [&](auto done) { client.get(request, {.timeout = 20s}, std::move(done)); }));
+    EXPECT_TRUE(read_record());
     run_for(200ms);
     EXPECT_EQ(scanned_count_, 1);
     EXPECT_EQ(*reply_count, 2) << "value_bytes=" << value_bytes;

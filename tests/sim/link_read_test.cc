@@ -80,6 +80,7 @@ class LinkReadTest : public ScenarioTest {
       EXPECT_EQ(traffic->succeeded_count, traffic->started_count);
       EXPECT_LT(traffic->max_latency, 400ms);
     }
+    EXPECT_LT(commits.max_latency, 100ms);
     for (const Traffic& traffic : traffic_) EXPECT_THAT(traffic.errors_other_than_busy, testing::IsEmpty());
   }
 
@@ -102,6 +103,31 @@ class LinkReadTest : public ScenarioTest {
   std::deque<Traffic> traffic_;
   int commit_count_ = 0;
 };
+
+class SlowLinkOfManyNodesTest : public LinkReadTest {
+ protected:
+  static constexpr uint32_t kNodeCount = 8;
+
+  void SetUp() override {
+    start_cluster({.nodes_per_site = kNodeCount,
+                   .keyspaces = {{"north", kNorth, 2 * kNodeCount}},
+                   .scrub_interval = 24h,
+                   .network = {.link_bytes_per_second = 1'875'000}});
+    ASSERT_TRUE(put_text(std::string(2000, 'd'), "north/document"));
+  }
+};
+
+// OT14
+TEST_F(SlowLinkOfManyNodesTest, LargeGetsFromEveryNodeDelayCommitsLittle) {
+  std::vector<const Traffic*> floods;
+  for (uint32_t index = 0; index < 3 * kNodeCount; ++index) {
+    const std::string key = fmt::format("north/photo/{}", index);
+    ASSERT_TRUE(put_text(std::string(200'000, 'p'), key));
+    floods.push_back(&add_gets(2s + index * 50ms, {key}, {.timeout = 10s}));
+  }
+  run_beside_counters();
+  for (const Traffic* flood : floods) EXPECT_GT(flood->succeeded_count, 0);
+}
 
 TEST_F(LinkReadTest, FloodOfLargeGetsUsesOnlyItsShare) {
   const Traffic& flood = add_gets(25ms, {"north/photo"});

@@ -6,7 +6,7 @@ namespace {
 
 // Above and below the initial window of reads across the link.
 constexpr size_t kFragmentedValueBytes = 300'000;
-constexpr size_t kWholeValueBytes = 200'000;
+constexpr size_t kWholeValueBytes = 100'000;
 
 class ResendTest : public ScenarioTest {
  protected:
@@ -34,19 +34,24 @@ class ResendTest : public ScenarioTest {
   int count_read_replies(size_t value_bytes, const std::function<FaultId()>& add_fault) {
     start_cluster(1);
     EXPECT_TRUE(put_text(std::string(value_bytes, 'x')));
+    RecordingClient& client = get_scenario().add_client({get_south_member()});
+    // The owner's window learns the link's capacity.
+    client.get({kKey}, {}, [](const auto&) {});
+    run_for(1s);
+    const auto whole_reply_count =
+        count_messages([](const Message& message) { return message.has_read_reply(); });
     const auto reply_count = count_messages([](const Message& message) {
       return message.has_read_reply() ||
              (message.message_fragment().total_bytes() > 0 && message.message_fragment().offset() == 0);
     });
     const FaultId fault = add_fault();
     bool has_succeeded = false;
-    get_scenario().add_client({get_south_member()}).get({kKey}, {.timeout = 5s}, [&](const auto& result) {
-      has_succeeded = result.has_value();
-    });
+    client.get({kKey}, {.timeout = 5s}, [&](const auto& result) { has_succeeded = result.has_value(); });
     run_for(1500ms);
     get_network().remove_fault(fault);
     run_for(4s);
     EXPECT_TRUE(has_succeeded);
+    EXPECT_EQ(*whole_reply_count > 0, value_bytes == kWholeValueBytes);
     return *reply_count;
   }
 };

@@ -29,7 +29,7 @@ class StagedValueTest : public CommitLogTest {
     const auto bytes = std::make_shared<size_t>(0);
     get_network().add_observer([this, bytes](PeerId sender, PeerId receiver, const Message& message) {
       if (sender < kFirstControllerId && receiver < kFirstControllerId &&
-          (message.has_fetch_reply() || message.ByteSizeLong() > 10'000) &&
+          (message.has_fetch_reply() || message.has_value_fragment() || message.ByteSizeLong() > 10'000) &&
           get_cluster().get_map().are_in_different_sites(sender, receiver))
         *bytes += message.ByteSizeLong();
     });

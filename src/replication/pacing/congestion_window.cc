@@ -34,7 +34,6 @@ constexpr Duration kMinRoundDuration = 3ms;
 constexpr int kQueueSampleCount = 4;
 constexpr int kQueueRoundCount = 3;
 constexpr Duration kMaxQueueDuration = 40ms;
-constexpr Duration kIdleTimeout = 1s;
 
 // The window is restored before the last round, whose samples are still from the drained link.
 constexpr int kProbeRoundCount = 3;
@@ -60,9 +59,8 @@ Duration scale_duration(Duration duration, double factor) {
 
 }  // namespace
 
-void CongestionWindow::start_sending(Time now) {
-  if (is_limited_ || ack_time_ >= now - kIdleTimeout) return;
-  bytes_ = options_.initial_bytes;
+void CongestionWindow::restart(double bytes) {
+  bytes_ = bytes;
   growth_round_count_ = kMaxGrowthRoundCount;
 }
 
@@ -151,7 +149,7 @@ void CongestionWindow::finish_probe() {
 void CongestionWindow::set_bytes(double bytes) {
   const double min_rate = std::max(conditions_.min_rate, kMinMeanRateShare * conditions_.mean_rate);
   const double min_bytes =
-      std::max(options_.min_bytes, min_rate * static_cast<double>(get_base_delay() / 1.0s));
+      std::max(conditions_.min_bytes, min_rate * static_cast<double>(get_base_delay() / 1.0s));
   bytes_ = std::min(std::max(bytes, min_bytes), options_.max_bytes);
 }
 
@@ -180,8 +178,8 @@ Duration CongestionWindow::get_base_delay() const {
 Duration CongestionWindow::get_delay_limit() const {
   const Duration base_delay = get_base_delay();
   const Duration jitter = std::min(jitter_.get_jitter(), conditions_.max_jitter) - kIgnoredJitter;
-  const Duration queue =
-      std::max(options_.target_delay + scale_duration(base_delay, kBaseDelayShare), kJitterFactor * jitter);
+  const Duration queue = std::max(conditions_.target_delay + scale_duration(base_delay, kBaseDelayShare),
+                                  kJitterFactor * jitter);
   const double fairness_factor =
       conditions_.mean_rate == 0
           ? 1

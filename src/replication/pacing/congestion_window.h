@@ -15,19 +15,17 @@ namespace twinstore {
 class CongestionWindow {
  public:
   struct Options {
-    // The queue that is tolerated on a short path without jitter.
-    Duration target_delay{};
     // A probe leaves this share of what the link carries, if all delay above the base is a queue.
     double probe_share = 0;
-    // An idle window returns to the initial size.
-    double initial_bytes = 0;
-    double min_bytes = 0;
     double max_bytes = 0;
   };
 
   // What a sender knows from other sources than its acknowledgements. Rates are in bytes per second.
   struct Conditions {
-    // It is kept at any delay.
+    // The queue that is tolerated on a short path without jitter.
+    Duration target_delay{};
+    // Both are kept at any delay.
+    double min_bytes = 0;
     double min_rate = 0;
     // The mean get_rate() of the senders with which this one is to share the link equally, or 0.
     double mean_rate = 0;
@@ -45,16 +43,21 @@ class CongestionWindow {
     Duration cluster_time{};
   };
 
-  explicit CongestionWindow(const Options& options) : options_(options), bytes_(options.initial_bytes) {}
+  explicit CongestionWindow(const Options& options) : options_(options) {}
 
-  // Call before each series of fragments.
-  void start_sending(Time now);
-  // Call after it. `is_limited` means that the window has no room for a further fragment.
+  // Begins a slow start from `bytes`. Call it before the first fragment.
+  void restart(double bytes);
+  // Call after each series of fragments. `is_limited` means that the window has no room for a further
+  // fragment.
   void finish_sending(bool is_limited) { is_limited_ = is_limited; }
   void handle_ack(const Acknowledgement& ack, Time now);
   void set_conditions(const Conditions& conditions) { conditions_ = conditions; }
 
   [[nodiscard]] size_t get_bytes() const { return static_cast<size_t>(bytes_ * probe_factor_); }
+  // Without the reduction by a probe.
+  [[nodiscard]] double get_full_bytes() const { return bytes_; }
+  // Whether it has been neither full nor acknowledged since `time`.
+  [[nodiscard]] bool is_idle_since(Time time) const { return !is_limited_ && ack_time_ < time; }
   // What the window carries in a mean round trip, in bytes per second.
   [[nodiscard]] double get_rate() const { return bytes_ / (mean_round_trip_ / 1.0s); }
   // As measured, without the sender's corrections.
@@ -94,9 +97,9 @@ class CongestionWindow {
   void finish_probe();
 
   const Options options_;
-  double bytes_;
+  double bytes_ = 0;
   bool is_limited_ = false;
-  Conditions conditions_{.max_jitter = options_.target_delay};
+  Conditions conditions_;
   // Of the latest acknowledgement.
   std::optional<Time> ack_time_;
   Duration cluster_time_{};

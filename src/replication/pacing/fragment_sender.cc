@@ -20,18 +20,20 @@ constexpr int kWindowFragmentCount = 4;
 // Fragments leave this much faster than the window's rate, so that the acknowledgements set the pace. A
 // window below the size of a fragment acts only through that rate.
 constexpr double kPacingFactor = 1.25;
-constexpr CongestionWindow::Options kWindowOptions{.target_delay = 250us,
-                                                   .probe_share = 0.8,
-                                                   .initial_bytes = FragmentSender::kMinFragmentBytes,
-                                                   .min_bytes = 16,
-                                                   .max_bytes = 1 << 27};
+constexpr CongestionWindow::Options kWindowOptions{.probe_share = 0.8, .max_bytes = 1 << 27};
+constexpr Duration kTargetDelay = 250us;
+constexpr double kMinWindowBytes = 16;
+// An idle window returns to the size of one fragment.
+constexpr Duration kIdleTimeout = 1s;
 
 double convert_to_seconds(Duration duration) { return duration / 1.0s; }
 
 }  // namespace
 
 FragmentSender::FragmentSender(Runtime& runtime, Transport& transport)
-    : runtime_(runtime), transport_(transport), congestion_window_(kWindowOptions) {}
+    : runtime_(runtime), transport_(transport), congestion_window_(kWindowOptions) {
+  congestion_window_.restart(kMinFragmentBytes);
+}
 
 void FragmentSender::adapt_window(std::optional<WindowInputs> inputs) {
   runtime_.post([this, inputs] {
@@ -40,7 +42,11 @@ void FragmentSender::adapt_window(std::optional<WindowInputs> inputs) {
     if (!inputs) return;
     // The bulk threads have a low priority. A queue that covered their pauses would delay counters, which do
     // not share those.
-    congestion_window_.set_conditions({inputs->min_rate, inputs->mean_rate, inputs->heartbeat_jitter / 2});
+    congestion_window_.set_conditions({.target_delay = kTargetDelay,
+                                       .min_bytes = kMinWindowBytes,
+                                       .min_rate = inputs->min_rate,
+                                       .mean_rate = inputs->mean_rate,
+                                       .max_jitter = inputs->heartbeat_jitter / 2});
   });
 }
 
@@ -143,7 +149,7 @@ FragmentSender::Transfer* FragmentSender::find_next_transfer() {
 
 void FragmentSender::send_fragments() {
   const Time now = runtime_.now();
-  congestion_window_.start_sending(now);
+  if (congestion_window_.is_idle_since(now - kIdleTimeout)) congestion_window_.restart(kMinFragmentBytes);
   const Limits limits = get_limits();
   while (!unacknowledged_.empty() &&
          now - unacknowledged_.front().send_time > 2 * limits.round_trip + kAckTimeoutMargin)

@@ -62,14 +62,15 @@ void ValueSender::send_fragments() {
   }
   for (const auto& [id, pointer] : transfers_) {
     Transfer& transfer = *pointer.lock();
-    while (!transfer.is_sent() && !transfer.crosses_link_) send_fragment(transfer, kMaxTransferFragmentBytes);
+    while (!transfer.is_sent() && !transfer.crosses_link_)
+      send_fragment(transfer, TransferWindow::kMaxFragmentBytes);
     while (!transfer.is_sent() && link_bytes < window_.get_bytes()) {
       const size_t offset = transfer.sent_bytes_;
-      send_fragment(transfer, get_transfer_fragment_bytes(window_));
+      send_fragment(transfer, window_.get_fragment_bytes());
       link_bytes += transfer.sent_bytes_ - offset;
     }
   }
-  window_.finish_sending(link_bytes >= window_.get_bytes());
+  window_.finish_sending(link_bytes, context_.runtime.now());
 }
 
 void ValueSender::send_fragment(Transfer& transfer, size_t max_bytes) {
@@ -119,13 +120,11 @@ void ValueSender::handle_ack(NodeId sender, const wire::ValueAck& ack) {
   // It falls if the recipient has restarted.
   recipient->second = std::min<size_t>(ack.received_bytes(), transfer->bytes_->size());
   if (transfer->crosses_link_ && transfer->get_unacknowledged_bytes() < unacknowledged_bytes) {
-    const Time send_time(ack.send_time());
-    const Duration loop_delay = ack.loop_delay_us() * 1us + context_.runtime.get_load().queueing_delay;
     window_.handle_ack({.bytes = unacknowledged_bytes - transfer->get_unacknowledged_bytes(),
-                        .send_time = send_time,
-                        .round_trip = subtract_loop_delay(now - send_time, loop_delay,
-                                                          context_.leases.get_round_trip_time(sender)),
-                        .cluster_time = context_.elapsed_clock.get_micros() * 1us},
+                        .send_time = Time(ack.send_time()),
+                        .loop_delay = ack.loop_delay_us() * 1us + context_.runtime.get_load().queueing_delay,
+                        .cluster_time = context_.elapsed_clock.get_micros() * 1us,
+                        .path = context_.link.describe_path(sender)},
                        now);
   }
   if (transfer->get_min_received_bytes() > min_received_bytes) {

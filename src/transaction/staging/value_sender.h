@@ -3,7 +3,7 @@
 #include <map>
 
 #include "replication/context.h"
-#include "replication/pacing/client_transfers.h"
+#include "replication/pacing/transfer_window.h"
 
 namespace twinstore {
 
@@ -68,7 +68,7 @@ class ValueSender {
   // By transfer id, which orders them by priority and then by age.
   std::map<uint64_t, std::weak_ptr<Transfer>> transfers_;
   uint64_t next_sequence_;
-  CongestionWindow window_{kTransferWindowOptions};
+  TransferWindow window_;
   Lifetime lifetime_;
 };
 
