@@ -1,41 +1,43 @@
 // The Transport of a real client. Nothing in it keeps the process alive: the timer of a pending call does.
 
 import { readFileSync } from "node:fs";
-import type { ClientRequest } from "node:http";
-import { Agent, request as createRequest } from "node:https";
+import { type ClientRequest, validateHeaderValue } from "node:http";
+import { request as createRequest } from "node:https";
 import { connect } from "node:net";
-import { urlToHttpOptions } from "node:url";
+import { createSecureContext, type TLSSocket } from "node:tls";
 
-import { lookUpAddresses, prefetchNames } from "./address-cache.js";
+import { prefetchNames } from "./address-cache.js";
 import { MIN_HEDGE_DELAY_MS } from "./call.js";
 import type { ClientConfig } from "./config.js";
-import { closeIdleConnectionsAfterSilence } from "./dead-connections.js";
+import { ConnectionPool, type ConnectionWaiter, getSocketOptions } from "./connection-pool.js";
 import { type Request, type Response, TimeoutError, type Transport } from "./transport.js";
 
 /** A smaller body is one TLS record, which arrives as a whole. */
 const MIN_MONITORED_BYTES = 16 << 10;
-/** Node.js does not show an upload's progress, so it is assumed to run at 2 Mb/s, until a hedge at this part of the timeout. */
+/**
+ * Node.js does not show an upload's progress, and a proxy may drop the node's reports of it. So it is also assumed to run
+ * at 2 Mb/s, until a hedge at this part of the timeout.
+ */
 const UPLOAD_BYTES_PER_MS = 250;
 const MAX_UPLOAD_FRACTION = 2 / 3;
-const HTTPS_PORT = 443;
-const socketOptions = { autoSelectFamily: true, lookup: lookUpAddresses };
+/** Above the usual age of an attempt that fails although its connection works. */
+const MIN_SILENCE_MS = 1000;
 
 export class HttpsTransport implements Transport {
-  private readonly agent: Agent;
+  private readonly pool: ConnectionPool;
   private readonly closure = new AbortController();
   private readonly probeClosers = new Set<() => void>();
 
   constructor(config: ClientConfig) {
     const crl = config.crl_file ? readFileSync(config.crl_file) : undefined;
-    this.agent = new Agent({ ca: readFileSync(config.ca_file), crl, keepAlive: true, ...socketOptions });
-    closeIdleConnectionsAfterSilence(this.agent);
+    this.pool = new ConnectionPool(createSecureContext({ ca: readFileSync(config.ca_file), crl }));
     const names = Object.values(config.sites).flatMap((urls) => urls.map((url) => new URL(url).hostname));
     void prefetchNames(names, this.closure.signal);
   }
 
   close(): void {
     this.closure.abort();
-    this.agent.destroy();
+    this.pool.close();
     for (const closeProbe of this.probeClosers) closeProbe();
   }
 
@@ -44,8 +46,7 @@ export class HttpsTransport implements Transport {
   }
 
   startProbe(url: string, deadline: number, onAnswer: () => void): void {
-    const { hostname, port } = urlToHttpOptions(new URL(url));
-    const socket = connect({ host: hostname ?? "", port: Number(port ?? HTTPS_PORT), ...socketOptions }).unref();
+    const socket = connect(getSocketOptions(url)).unref();
     const closeProbe = (): void => void socket.destroy();
     const timer = setTimeout(closeProbe, deadline - this.readClock()).unref();
     this.probeClosers.add(closeProbe);
@@ -54,36 +55,54 @@ export class HttpsTransport implements Transport {
     socket.on("end", onAnswer).on("error", closeProbe).resume().end();
   }
 
-  startRequest({ url, path, headers, body, deadline, onResult, maySend, onProgress }: Request): void {
-    let request: ClientRequest;
-    try {
-      request = createRequest(new URL(path, url), { agent: this.agent, method: body ? "POST" : "GET", headers });
-    } catch (error) {
-      return queueMicrotask(() => onResult(error as Error));
-    }
+  startRequest(request: Request): void {
+    let exchange: ClientRequest | undefined;
     let isFinished = false;
     const finish = (result: Response | Error): void => {
       if (isFinished) return;
       isFinished = true;
       clearTimeout(timer);
-      if (result instanceof Error) request.destroy();
-      onResult(result);
+      if (!exchange) this.pool.removeWaiter(request.url, waiter);
+      else if (result instanceof Error) exchange.destroy();
+      queueMicrotask(() => request.onResult(result));
     };
-    const timer = setTimeout(() => finish(new TimeoutError("timed out")), deadline - this.readClock()).unref();
-    const sendRequest = (): void => {
-      if (isFinished || maySend?.() === false) return finish(new TimeoutError("the connection came too late"));
-      const timeoutMs = Math.max(Math.floor(deadline - this.readClock()), 1);
-      request.setHeader("connect-timeout-ms", timeoutMs).end(body);
-      if (!body || body.length < MIN_MONITORED_BYTES) return;
-      onProgress?.(this.readClock() + Math.min(body.length / UPLOAD_BYTES_PER_MS, MAX_UPLOAD_FRACTION * timeoutMs - MIN_HEDGE_DELAY_MS));
+    const useConnection = (socket: TLSSocket): boolean => {
+      try {
+        if (request.maySend?.() === false) throw new TimeoutError("the connection came too late");
+        exchange = this.sendRequest(request, socket, finish);
+      } catch (error) {
+        finish(error as Error);
+      }
+      return exchange !== undefined;
     };
-    request.on("error", finish).on("socket", (socket) => {
-      // In Node.js 20 the agent's option noDelay does not reach a TLS socket.
-      socket.setNoDelay(true).unref();
-      if (request.reusedSocket) sendRequest();
-      else socket.once("secureConnect", sendRequest);
+    const waiter: ConnectionWaiter = { deadline: request.deadline, useConnection, onError: finish };
+    const timer = setTimeout(() => finish(new TimeoutError("timed out")), request.deadline - this.readClock()).unref();
+    try {
+      // An invalid header must fail before the attempt counts as sent.
+      for (const [name, value] of Object.entries(request.headers)) validateHeaderValue(name, value);
+      this.pool.addWaiter(request.url, waiter);
+    } catch (error) {
+      finish(error as Error);
+    }
+  }
+
+  private sendRequest({ url, path, headers, body, deadline, onProgress }: Request, socket: TLSSocket, finish: (result: Response | Error) => void): ClientRequest {
+    const startTime = this.readClock();
+    const timeoutMs = Math.max(Math.floor(deadline - startTime), 1);
+    const exchange = createRequest(new URL(path, url), {
+      method: body ? "POST" : "GET",
+      headers: { ...headers, connection: "keep-alive", "connect-timeout-ms": timeoutMs },
+      createConnection: () => socket,
     });
-    request.on("response", (response) => {
+    if (body && body.length >= MIN_MONITORED_BYTES) {
+      const assumedEndTime = startTime + Math.min(body.length / UPLOAD_BYTES_PER_MS, MAX_UPLOAD_FRACTION * timeoutMs - MIN_HEDGE_DELAY_MS);
+      onProgress?.(assumedEndTime);
+      exchange.setHeader("twinstore-upload-progress", "true");
+      exchange.on("continue", () => onProgress?.(Math.max(assumedEndTime, this.readClock())));
+    }
+    let hasResponse = false;
+    exchange.on("error", finish).on("response", (response) => {
+      hasResponse = true;
       const chunks: Buffer[] = [];
       response.on("error", finish).on("data", (chunk: Buffer) => {
         chunks.push(chunk);
@@ -91,5 +110,11 @@ export class HttpsTransport implements Transport {
       });
       response.on("end", () => finish({ status: response.statusCode ?? 0, headers: response.headers, body: Buffer.concat(chunks) }));
     });
+    exchange.once("close", () => {
+      if (socket.writable) this.pool.releaseConnection(url, socket);
+      // A firewall that has lost its state drops the packets of idle connections too, and TCP keepalive needs 11 s to detect that.
+      else if (!hasResponse && this.readClock() - startTime >= MIN_SILENCE_MS) this.pool.closeConnectionsIdleSince(startTime);
+    });
+    return exchange.end(body);
   }
 }

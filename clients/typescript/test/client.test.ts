@@ -146,6 +146,53 @@ void test("a transfer in progress is not hedged", async (context) => {
   assert.ok((await countFewestBytes((slowClient) => slowClient.get([key]))) < 1_100_000);
 });
 
+void test("requests share the dials and the connections of a node", async (context) => {
+  const target = new URL(config.sites.north[0]);
+  const held: Socket[] = [];
+  const proxy = createTcpServer((socket) => held.push(socket.on("error", () => {}))).listen(0, "127.0.0.1");
+  await once(proxy, "listening");
+  const transport = new HttpsTransport(config);
+  context.after(() => {
+    transport.close();
+    proxy.close();
+  });
+  const url = `https://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+  const sendRequest = (timeoutMs: number) =>
+    new Promise((onResult) => transport.startRequest({ url, path: "/healthz", headers: {}, deadline: transport.readClock() + timeoutMs, onResult }));
+  const results = Array.from({ length: 100 }, () => sendRequest(30_000));
+  assert.ok((await sendRequest(300)) instanceof Error);
+  while (held.length < 4) await once(proxy, "connection");
+  assert.equal(held.length, 4);
+  // Later dials get no answer, so these four connections serve every request.
+  for (const socket of held) socket.pipe(connect(Number(target.port), target.hostname).on("error", () => {})).pipe(socket);
+  assert.deepEqual((await Promise.all(results)).filter((result) => result instanceof Error), []);
+});
+
+void test("the node reports an upload that a relay has buffered", async (context) => {
+  const target = new URL(config.sites.north[0]);
+  const proxy = createTcpServer((socket) => {
+    const server = connect(Number(target.port), target.hostname).on("error", () => {});
+    let relayed = Promise.resolve();
+    server.pipe(socket.on("error", () => {}).on("close", () => server.destroy()));
+    socket.on("data", (data: Buffer) => void (relayed = relayed.then(() => sleep(200)).then(() => void server.write(data))));
+  }).listen(0, "127.0.0.1");
+  await once(proxy, "listening");
+  const dispatcher = new Dispatcher(config);
+  context.after(() => {
+    dispatcher.close();
+    proxy.close();
+  });
+  const value = { kind: { case: "data", value: new Uint8Array(1_000_000) } } as const;
+  const mutations = [{ key: "north/typescript/relayed", operation: { case: "put", value } as const }];
+  const request = dispatcher.buildRequest(RecordService.method.commit, { transactionId: "typescript-relayed", mutations }, 60_000);
+  const url = `https://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+  const onProgress = context.mock.fn();
+  const deadline = performance.now() + request.timeoutMs;
+  await new Promise((onResult) => dispatcher.shared.transport.startRequest({ ...request, url, deadline, onProgress, onResult }));
+  // The estimate and the response account for two.
+  assert.ok(onProgress.mock.callCount() > 2);
+});
+
 void test("a late attempt sends the request as it was at the call", async (context) => {
   const dispatcher = new Dispatcher(config);
   context.after(() => dispatcher.close());
