@@ -14,6 +14,10 @@ namespace http = boost::beast::http;
 // Skipping this much input costs less than the handshake of a new connection.
 constexpr size_t kMaxSkippedBodyBytes = size_t{256} << 10;
 constexpr size_t kProgressBytes = size_t{64} << 10;
+// A client that sends this header gets an interim response at this interval while its body arrives.
+constexpr std::string_view kUploadProgressHeader = "twinstore-upload-progress";
+constexpr Duration kUploadReportInterval = 100ms;
+constexpr const char* kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
 // An upload is stalled after `progress_timeout` divided by this without kProgressBytes.
 constexpr int kStallTimeoutDivisor = 10;
 // Bodies above the first size may use three quarters of the buffer space, so that they cannot lock out
@@ -196,7 +200,10 @@ void HttpServerConnection::handle_head() {
   stream_->set_priority(get_transfer_priority(body_size));
   parser_->message.body.reserve(body_size);
   enter_phase(Phase::kBody, options.progress_timeout);
-  if (!parser_->is_done() && expects_continue(*parser_)) stream_->write("HTTP/1.1 100 Continue\r\n\r\n");
+  if (!parser_->is_done() && expects_continue(*parser_)) stream_->write(kContinueResponse);
+  const bool reports_upload = !parser_->is_done() && parser_->version >= 11 &&
+                              find_header(parser_->message.headers, kUploadProgressHeader);
+  upload_report_time_ = reports_upload ? phase_start_time_ + kUploadReportInterval : Time::max();
 }
 
 void HttpServerConnection::refuse_request(HttpResponse response, size_t max_skipped_bytes) {
@@ -228,7 +235,10 @@ void HttpServerConnection::handle_body_progress() {
     if (std::optional<HttpResponse> refusal = reserve_buffer(body.size()))
       return write_response(std::move(*refusal), false);
   }
-  if (parser_->is_done()) answer_request(std::move(body), parser_->keep_alive());
+  if (parser_->is_done()) return answer_request(std::move(body), parser_->keep_alive());
+  if (server_.loop.now() < upload_report_time_ || stream_->get_unsent_bytes() > 0) return;
+  upload_report_time_ = server_.loop.now() + kUploadReportInterval;
+  stream_->write(kContinueResponse);
 }
 
 void HttpServerConnection::answer_request(std::string body, bool is_keep_alive) {

@@ -100,6 +100,8 @@ class HttpServerConnection final : public std::enable_shared_from_this<HttpServe
   Phase phase_ = Phase::kHead;
   Time phase_start_time_{};
   Time deadline_{};
+  // From then on, the next part of the body gets an interim response.
+  Time upload_report_time_ = Time::max();
   uint64_t transferred_bytes_at_deadline_ = 0;
   bool is_closed_ = false;
 };

@@ -12,6 +12,7 @@ import threading
 import time
 import unittest
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 from urllib.parse import urlsplit
 
@@ -163,17 +164,22 @@ class ClientNetworkTest(LabTestCase):
         for url in urls:
             self.assertIn(b"nodes", pool.send_request(Request(url, *arguments, time.monotonic() + 30, print)).body)
 
-    def start_slow_proxy(self) -> tuple[str, list[socket.socket]]:
+    def start_slow_proxy(self, buffers_input: bool = False) -> tuple[str, list[socket.socket]]:
         """Returns its URL, and the connections that it has accepted. A megabyte takes over 4 s."""
         listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16 << 10)
         connections: list[socket.socket] = []
 
         def relay_data(source: socket.socket, target: socket.socket) -> None:
-            with contextlib.suppress(OSError), source:
+            def send_slowly(data: bytes) -> None:
+                time.sleep(len(data) / 250e3)
+                target.sendall(data)
+
+            with contextlib.suppress(OSError), source, ThreadPoolExecutor(1) as sender:
                 while data := source.recv(8 << 10):
-                    time.sleep(len(data) / 250e3)
-                    target.sendall(data)
+                    sending = sender.submit(send_slowly, data)
+                    if not buffers_input:
+                        sending.result()
 
         def accept_connections() -> None:
             with contextlib.suppress(OSError):
@@ -193,6 +199,12 @@ class ClientNetworkTest(LabTestCase):
         self.create_client(url, url, timeout=60).commit([Put("north/photo", photo)])
         self.assertEqual(self.create_client(url, url, timeout=60).get(["north/photo"])[0].value, photo)
         self.assertEqual(len(connections), 2)
+
+    def test_upload_that_a_relay_has_buffered_is_not_hedged(self) -> None:
+        self.enterContext(delay_resends(4))
+        url, connections = self.start_slow_proxy(buffers_input=True)
+        self.create_client(url, url, timeout=60).commit([Put("north/photo", os.urandom(1_500_000))])
+        self.assertEqual(len(connections), 1)
 
     def test_fork_waits_for_a_call_of_openssl(self) -> None:
         is_entered = threading.Event()

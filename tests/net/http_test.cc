@@ -162,6 +162,22 @@ TEST_F(HttpTest, SendsContinueOnlyForAnAcceptedRequest) {
   EXPECT_THAT(read_until_closed("POST /refuse" + fields), StartsWith("HTTP/1.1 429"));
 }
 
+TEST_F(HttpTest, ReportsTheProgressOfASlowUploadOnlyOnRequest) {
+  for (const std::string header : {"", "Twinstore-Upload-Progress: true\r\n"}) {
+    const auto connection =
+        send_raw("POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n" + header + "\r\n");
+    ASSERT_TRUE(wait_for_suffix(*connection, "100 Continue\r\n\r\n"));
+    loop.run_until([] { return false; }, 150ms);
+    connection->stream->write("o");
+    const std::string twice = "100 Continue\r\n\r\nHTTP/1.1 100 Continue\r\n\r\n";
+    if (!header.empty()) EXPECT_TRUE(wait_for_suffix(*connection, twice));
+    loop.run_until([] { return false; }, 150ms);
+    connection->stream->write("k");
+    ASSERT_TRUE(wait_for_suffix(*connection, "ok"));
+    EXPECT_EQ(connection->received.find(twice) == std::string::npos, header.empty());
+  }
+}
+
 TEST_F(HttpTest, RefusesMalformedRequests) {
   for (const char* text : {"hello\r\n\r\n", "POST / HTTP/1.1\r\nContent-Length: -1\r\n\r\n",
                            "POST / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\n",

@@ -21,6 +21,8 @@ from .worker_pool import WORKER_POOL
 MAX_IDLE_CONNECTIONS_PER_NODE = 16
 # A shorter timeout is no evidence of a dead connection.
 MIN_SILENCE_SECONDS = 0.1
+# A smaller body is one TLS record, which arrives as a whole.
+MIN_MONITORED_BYTES = 16 << 10
 # A fork often follows the constructor, and getaddrinfo() takes locks of the C library when it starts.
 PREFETCH_TIMEOUT_SECONDS = 0.25
 
@@ -98,6 +100,9 @@ class ConnectionPool:
             raise TimeoutError("the connection came too late")
         start_time = time.monotonic()
         headers = {**request.headers, "Connect-Timeout-Ms": str(max(int(1000 * (request.deadline - start_time)), 1))}
+        # A relay may buffer the whole body, which hides the upload's progress. The node's interim responses show it.
+        if len(request.body or b"") >= MIN_MONITORED_BYTES:
+            headers["Twinstore-Upload-Progress"] = "true"
         try:
             tls_socket = cast(TlsSocket, connection.sock)
             tls_socket.deadline, tls_socket.on_progress = request.deadline, request.on_progress
