@@ -16,6 +16,9 @@ Found by a model-written tester, in three forms. The last two rows come from rea
 
 **Wrong guess.** The first version refused every repetition of a finished command. See that file.
 
+**A later route.** A model-written tester started two first runs together. The replaced one advised a rerun, and the other closed the job, because its listing from before `BeginRestore` showed no run. The rerun was then a new restore.
+The controller now closes no job of which two restores share a key (`OnlyAJobWithOneRunIsClosed`, `tests/regression/concurrent_first_runs_close_job.py`).
+
 **Cost.** One more admin call per restore. After an interrupted or overlapping run, and after a multi-keyspace restore of 0.3.0, a deliberate repetition needs `--job-name`.
 
 **Tests.** `InterruptedBackupCommandTest` suspends a restore before each of its requests, and then kills it, or resumes it during or after a second run, while a client writes every key that is open.

@@ -34,6 +34,17 @@ RestoreJob find_restore_job(const RestoreList& restores, const std::string& job_
   return job;
 }
 
+bool has_several_runs(const RestoreList& restores, const std::string& job_id) {
+  std::vector<KeyRange> earlier_ranges;
+  for (const v1::Restore& restore : restores) {
+    if (restore.job_id() != job_id) continue;
+    KeyRange keys = make_text_range(KeyRange::from_bounds(restore));
+    if (subtract_range(earlier_ranges, keys)) return true;
+    earlier_ranges.push_back(std::move(keys));
+  }
+  return false;
+}
+
 std::vector<v1::Restore> find_omitted_ranges(const RestoreList& restores, const v1::Restore& run) {
   const RestoreJob job = find_restore_job(restores, run.job_id());
   if (job.state == RestoreJobState::kNew) return {};

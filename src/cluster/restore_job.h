@@ -27,6 +27,9 @@ struct RestoreJob {
 
 RestoreJob find_restore_job(const RestoreList& restores, const std::string& job_id);
 
+// Whether two of the job's restores have a common key, which those of one run never have.
+bool has_several_runs(const RestoreList& restores, const std::string& job_id);
+
 // The keys of `run` that its job may not write any more, and that no listed restore has given the job's
 // result, in the form of remaining_ranges. Empty for a new job.
 std::vector<v1::Restore> find_omitted_ranges(const RestoreList& restores, const v1::Restore& run);

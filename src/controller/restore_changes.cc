@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/restore_job.h"
 #include "common/text.h"
 #include "controller/admin_checks.h"
 #include "controller/restore_log.h"
@@ -94,7 +95,9 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
                       quote_text(request.id()));
   }
   if (request.closes_job()) {
-    restore->set_is_job_closed(restore->end_version() != 0);
+    // The command may not know of a run that began at the same time, and has advised a rerun.
+    restore->set_is_job_closed(restore->end_version() != 0 &&
+                               !has_several_runs(map.get_settings().restores(), restore->job_id()));
     change.event_code.clear();
     change.description = "Close restore job " + restore->job_id();
     return change;

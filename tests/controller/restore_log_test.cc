@@ -6,6 +6,7 @@
 
 #include "cluster/restore_job.h"
 #include "common/text.h"
+#include "controller/restore_changes.h"
 
 namespace twinstore {
 namespace {
@@ -61,6 +62,26 @@ TEST_F(RestoreLogTest, JobNeverBeginsAgainOnFinishedKeys) {
   EXPECT_EQ(find_job("job").state, RestoreJobState::kEnded);
   EXPECT_FALSE(begin_run("job", {"north/"}));
   EXPECT_TRUE(begin_run("other", {"north/", "south/"}));
+}
+
+TEST_F(RestoreLogTest, OnlyAJobWithOneRunIsClosed) {
+  for (const int run_count : {1, 2}) {
+    settings_.Clear();
+    for (int run = 0; run < run_count; ++run) ASSERT_TRUE(begin_run("job", {"north/", "south/"}));
+    v1::Restore& last = *settings_.mutable_restores()->rbegin();
+    last.set_end_version(1);
+    wire::MapUpdate update;
+    update.set_is_complete(true);
+    update.set_revision(1);
+    *update.mutable_settings() = settings_;
+    ClusterMap map;
+    ASSERT_TRUE(map.apply(update));
+    v1::FinishRestoreRequest request;
+    request.set_id(last.id());
+    request.set_closes_job(true);
+    const AdminChange change = plan_change(map, ClusterView(), request).value();
+    EXPECT_EQ(change.update.settings().restores().rbegin()->is_job_closed(), run_count == 1);
+  }
 }
 
 TEST_F(RestoreLogTest, JobHasOneSourceVersion) {
