@@ -134,15 +134,16 @@ Result<> check_finished_keys(const RestorePlan& plan, ExistingRecords existing,
                            : fmt::format("finished, and this run would change {} records", change_count));
 }
 
-// Fails if the restore brings a write of a commit whose outcome key the cluster cannot store. Once that
-// keyspace was added, a resend would find no outcome.
+// Fails if the restore brings a write of a commit that has a cell in a keyspace which the cluster lacks. Once
+// that keyspace was added, a resend would apply again.
 Result<> check_outcome_keyspaces(const RestoreCounts& comparison,
                                  const std::function<bool(const std::string&)>& has_keyspace) {
   const auto missing = std::ranges::find_if_not(comparison.outcome_keyspaces(), has_keyspace);
   if (missing == comparison.outcome_keyspaces().end()) return {};
   return make_error(
       ErrorCode::kFailedPrecondition,
-      "a transaction in the backup has its outcome key in keyspace {0}, which the cluster lacks, so a "
+      "a transaction in the backup has a write or its outcome key in keyspace {0}, which the cluster lacks, "
+      "so a "
       "resend could apply again. Create it with `twinstore keyspace add {0} --volumes N`, or have the "
       "applications discard their unanswered transactions, and add --no-pending-resends",
       *missing);

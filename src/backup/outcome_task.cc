@@ -110,20 +110,24 @@ class OutcomeTaskRun {
                         quote_text(cell.key()));
     }
     if (is_old_outcome(*outcome) && is_committed(*outcome)) counts_.set_has_old_outcomes(true);
-    add_outcome_keyspace(*outcome);
-    for (const wire::StoredOutcome& other : outcome->other_commits()) add_outcome_keyspace(other);
+    add_outcome_keyspaces(*outcome);
+    for (const wire::StoredOutcome& other : outcome->other_commits()) add_outcome_keyspaces(other);
     return {};
   }
 
-  void add_outcome_keyspace(const wire::StoredOutcome& commit) {
-    if (!is_committed(commit) || !commit.has_outcome_key()) return;
-    const std::string_view keyspace = get_keyspace_name(commit.names(0));
+  // This cell's keyspace counts too, because it may have no record left.
+  void add_outcome_keyspaces(const wire::StoredOutcome& commit) {
+    if (!is_committed(commit)) return;
+    const std::string_view own_keyspace = task_.outcomes().range().keyspace();
     const auto is_restored = [this](const WriteSpan& span) {
       return span.state != kReverted && !span.keys.intersect(restored_range_).is_empty();
     };
-    if (std::ranges::count(counts_.outcome_keyspaces(), keyspace) == 0 &&
-        std::ranges::any_of(decode_spans(commit), is_restored))
-      counts_.add_outcome_keyspaces(std::string(keyspace));
+    for (const std::string_view keyspace :
+         {own_keyspace, commit.has_outcome_key() ? get_keyspace_name(commit.names(0)) : own_keyspace}) {
+      if (std::ranges::count(counts_.outcome_keyspaces(), keyspace) == 0 &&
+          (commit.key_spans().empty() || std::ranges::any_of(decode_spans(commit), is_restored)))
+        counts_.add_outcome_keyspaces(std::string(keyspace));
+    }
   }
 
   // Adds the cluster's cells before `restored`, and then that one. Null stands for the end.
