@@ -247,6 +247,10 @@ Result<std::optional<v1::PutOutcomesRequest::Outcome>> OutcomeRestorer::plan_cel
     const auto copy = find_commit(imported, commit);
     if (!plan_commit(phase, commit, copy == imported.end() ? WriteSpans() : decode_spans(*copy))) continue;
     if (copy != imported.end()) *commit.mutable_response() = copy->response();
+    // The results of two commits may exceed a request. Only a commit that the restore makes certain needs
+    // them.
+    if (commits.size() > 1 && (phase == RestorePhase::kMark || copy == imported.end()))
+      commit.mutable_response()->clear_results();
     planned.push_back(std::move(commit));
   }
   if (planned.empty()) return std::nullopt;
