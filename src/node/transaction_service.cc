@@ -279,7 +279,9 @@ class LookupCall : public std::enable_shared_from_this<LookupCall> {
       NameReading reading) {  // NOLINT(performance-unnecessary-value-param): see bind_step()
     for (const wire::StoredOutcome& commit :
          list_commits(reading.first_cell.outcome.value_or(wire::StoredOutcome()))) {
-      if (is_old_outcome(commit) || !may_write_prefix(context_, commit.names(0)) ||
+      // If it has the aborted name too, it committed after that was read, and the abort's condition fails.
+      if (is_old_outcome(commit) || commit.names(0) == get_key() ||
+          !may_write_prefix(context_, commit.names(0)) ||
           find_write_state(decode_spans(commit), KeyRange::from_key(get_key())).value_or(kReverted) ==
               kReverted)
         continue;

@@ -122,11 +122,12 @@ class OutcomeModel {
     return look_up(transaction_id, request, token);
   }
 
-  Reply look_up_name(const std::string& transaction_id, const std::string& outcome_key, bool aborts = false) {
+  Reply look_up_name(const std::string& transaction_id, const std::string& outcome_key, bool aborts = false,
+                     const Token& token = {}) {
     v1::GetTransactionRequest request;
     request.set_outcome_key(outcome_key);
     request.set_abort_if_absent(aborts);
-    return look_up(transaction_id, request, {});
+    return look_up(transaction_id, request, token);
   }
 
   Backup create_backup() {

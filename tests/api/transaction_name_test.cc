@@ -187,6 +187,19 @@ TEST_F(TransactionNameTest, AbortIsRefusedIfItsIdHasWrittenTheKeyUnderAnotherNam
   EXPECT_EQ(describe_reply(cluster_.look_up_name("payment", "north/b", true)), kAborted);
   ASSERT_EQ(commit(make_helper_request("id", {"south/a"}, {"north/a"})), kCommitted);
   EXPECT_EQ(describe_reply(cluster_.look_up_name("id", "north/a", true)), kRefused);
+  cluster_.interleave_read = [&] {
+    EXPECT_EQ(commit(make_helper_request("late", {"north/a"}, {"north/a"})), kCommitted);
+  };
+  EXPECT_EQ(describe_reply(cluster_.look_up_name("late", "north/a", true)), kCommitted);
+}
+
+// Known issue K14: an abort does not store which outcome keys its token could have used.
+TEST_F(TransactionNameTest, AbortOfAKeyspaceNameIsExpectedToEndAnotherOfficesFunction) {
+  ASSERT_EQ(describe_reply(cluster_.look_up_name("id", "state/", true, {"north/", "state/"})), kAborted);
+  ASSERT_EQ(commit(make_helper_request("id", {"south/a"}, {"south/a", "state/a"}), {"south/", "state/"}),
+            kAborted)
+      << "the bug is fixed: require a commit";
+  GTEST_SKIP() << "expected failure: an office aborts a transaction that it cannot have sent";
 }
 
 TEST_F(TransactionNameTest, FailedReadOfACommitPromisesNothing) {
