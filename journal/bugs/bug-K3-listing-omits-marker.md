@@ -15,3 +15,8 @@ Model-written. Found by reasoning, in [backup-store-trust.md](../decisions/backu
 **Limits.** A store that also denies the object in two reads shows an earlier state, which [is undecidable](../decisions/undecidable-losses.md). Entries that another user owns are unreadable, and the command of 0.3.0 writes none; the listing alone finds those markers.
 
 **Test.** `RepositoryTest.ExpiryHonoursAMarkerThatListingsOmit`.
+
+## Hidden segments
+
+This part is open, and no fix was built (`SkipIsExpectedToHideIntactSegmentsAfterTheFeedExpires`). It needs a store that hides the newest segments when the follower starts, and a feed that expires in the seconds before the follower has repeated them. Those seconds, just before a gap, are then not restorable.
+The follower cannot prevent it, because the store may still hide them when the feed ends. A reader would need timelines that branch, which [the design](../decisions/backup-store-trust.md#options) has rejected.

@@ -792,6 +792,29 @@ TEST_F(RepositoryTest, ExpiryHonoursAMarkerThatListingsOmit) {
   }
 }
 
+// Known issue K3: readers pass over a skip, although the feed ended before it had repeated those segments.
+TEST_F(RepositoryTest, SkipIsExpectedToHideIntactSegmentsAfterTheFeedExpires) {
+  StoreState state;
+  Repository repository = open_in_memory(state);
+  ASSERT_TRUE(repository.write_catalog({}) && add_base(repository, 1));
+  add_segments(repository, 0, 7);
+  wire::RepositoryCatalog catalog = repository.get_catalog();
+  catalog.set_segment_end(7);
+  ASSERT_TRUE(repository.write_catalog(catalog));
+  state.first_hidden_segment = "changes-000000/0000000004";
+  RepositoryWriter writer(repository, make_options(24h), ignore_notice);
+  wire::ChangeSegment segment = writer.resume().value();
+  state.first_hidden_segment.clear();
+  segment.set_complete_version(4);
+  ASSERT_TRUE(writer.append_segment(segment));
+  segment.set_feed_segment(writer.get_segment_index());
+  segment.set_complete_version(100);
+  ASSERT_TRUE(writer.append_segment(segment));
+  ASSERT_TRUE(is_restorable(repository, 4));
+  ASSERT_FALSE(is_restorable(repository, 6)) << "the bug is fixed: require that moment";
+  GTEST_SKIP() << "expected failure: a moment is not restorable although its objects are intact";
+}
+
 TEST_F(RepositoryTest, FullDirectoryStoresTheExpiryAsSoonAsItFits) {
   StoreState state;
   Repository repository = open_in_memory(state);

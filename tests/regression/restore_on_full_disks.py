@@ -3,33 +3,8 @@
 The control stops the job before the disks are full.
 """
 
-import os
-import time
-
-from lab_fixture import IS_CONTROL, Lab, describe_process, make_commit, make_put, run_script
-
-CAPACITY_BYTES = 300 << 20
-LAB_OPTIONS = (
-    "--disk-mode modelled --nodes-per-site 2 --disks-per-node 1 --disk-groups 2 --volumes 4 "
-    f"--log-retention-mib {CAPACITY_BYTES // 10 >> 20}"
-)
-
-
-def run_faulty_job(lab: Lab) -> list[str]:
-    """Returns the acknowledged keys."""
-    keys: list[str] = []
-    value = os.urandom(1 << 20)
-    deadline = time.monotonic() + 150
-    while len(keys) < 100 if IS_CONTROL else "DISKS_FULL" not in lab.describe_health():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"the disks are not full: {lab.get_used_percentages()}")
-        key = f"{('north', 'south', 'state')[len(keys) % 3]}/junk{len(keys)}"
-        if lab.send_request(None, "Commit", make_commit(make_put(key, value))).code == "ok":
-            keys.append(key)
-        else:
-            value = value[: max(len(value) // 2, 100_000)]
-            time.sleep(0.3)
-    return keys
+from full_disk_job import CAPACITY_BYTES, LAB_OPTIONS, run_faulty_job
+from lab_fixture import Lab, describe_process, run_script
 
 
 def check_restore() -> bool:
