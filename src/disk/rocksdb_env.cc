@@ -28,6 +28,9 @@ using rocksdb::Slice;
 
 constexpr std::string_view kDiskErrorPrefix = "disk operation failed";
 
+// Usually holds a table's footer, properties and top-level index.
+constexpr uint64_t kTableTailBytes = uint64_t{64} << 10;
+
 struct CachedRead {
   uint64_t offset = 0;
   std::string bytes;
@@ -36,6 +39,7 @@ struct CachedRead {
 thread_local bool are_reads_refused = false;
 // By path. See ScopedReadCache.
 thread_local std::map<std::string, std::vector<CachedRead>> cached_reads;
+thread_local int read_cache_count = 0;
 thread_local ScopedWriteGate::Admit admit_write;
 
 // A full disk is a plain I/O error, so that RocksDB does not try to resume by itself.
@@ -178,16 +182,25 @@ class RandomAccessFile final : public rocksdb::FSRandomAccessFile {
 
  private:
   IOStatus read_through_cache(uint64_t offset, size_t size, Slice* result, char* scratch) const {
-    const auto cache = cached_reads.find(file_->get_path());
-    if (cache == cached_reads.end()) return read_uncached(offset, size, result, scratch);
-    for (const CachedRead& read : cache->second) {
-      if (offset < read.offset || offset + size > read.offset + read.bytes.size()) continue;
-      *result = Slice(scratch, read.bytes.copy(scratch, size, offset - read.offset));
-      return IOStatus::OK();
+    const uint64_t file_size = file_->get_size();
+    if (read_cache_count == 0 || offset >= file_size) return read_uncached(offset, size, result, scratch);
+    const uint64_t end = std::min(offset + size, file_size);
+    std::vector<CachedRead>& reads = cached_reads[file_->get_path()];
+    auto read = std::ranges::find_if(reads, [&](const CachedRead& cached) {
+      return cached.offset <= offset && end <= cached.offset + cached.bytes.size();
+    });
+    if (read == reads.end()) {
+      const uint64_t start =
+          end == file_size ? std::min(offset, end - std::min(end, kTableTailBytes)) : offset;
+      std::string bytes(end - start, '\0');
+      if (IOStatus status = read_uncached(start, bytes.size(), result, bytes.data()); !status.ok()) {
+        *result = {};
+        return status;
+      }
+      read = reads.insert(reads.end(), {start, std::move(bytes)});
     }
-    IOStatus status = read_uncached(offset, size, result, scratch);
-    if (status.ok()) cache->second.push_back({offset, result->ToString()});
-    return status;
+    *result = Slice(scratch, read->bytes.copy(scratch, end - offset, offset - read->offset));
+    return IOStatus::OK();
   }
 
   IOStatus read_uncached(uint64_t offset, size_t size, Slice* result, char* scratch) const {
@@ -371,6 +384,7 @@ class DiskFileSystem final : public rocksdb::FileSystem {
   // the table would count twice as used space.
   IOStatus LinkFile(const std::string& source, const std::string& target, const IOOptions&,
                     IODebugContext*) override {
+    if (auto reads = cached_reads.extract(source)) cached_reads[target] = std::move(reads.mapped());
     return convert_result(disk_.rename_file(source, target));
   }
   // RocksDB uses it only to sync an ingested table, which its writer has synced.
@@ -439,11 +453,11 @@ class DiskEnv final : public rocksdb::EnvWrapper {
 
 }  // namespace
 
-ScopedReadCache::ScopedReadCache(const std::vector<std::string>& paths) {
-  for (const std::string& path : paths) cached_reads.try_emplace(path);
-}
+ScopedReadCache::ScopedReadCache() { ++read_cache_count; }
 
-ScopedReadCache::~ScopedReadCache() { cached_reads.clear(); }
+ScopedReadCache::~ScopedReadCache() {
+  if (--read_cache_count == 0) cached_reads.clear();
+}
 
 ScopedReadRefusal::ScopedReadRefusal() { are_reads_refused = true; }
 

@@ -33,11 +33,12 @@ class ScopedReadRefusal {
   ~ScopedReadRefusal();
 };
 
-// While it exists, this thread reads each byte range of the tables at `paths` from the disk only once. A
-// repeated read cannot fail, and returns the same bytes.
+// While one exists, this thread reads each byte range of a table from the disk only once, also if RocksDB
+// moves the table. A repeated read cannot fail, and returns the same bytes. The blocks at a table's end,
+// which RocksDB reads one by one to open it, take one read.
 class ScopedReadCache {
  public:
-  explicit ScopedReadCache(const std::vector<std::string>& paths);
+  ScopedReadCache();
   ScopedReadCache(const ScopedReadCache&) = delete;
   ScopedReadCache& operator=(const ScopedReadCache&) = delete;
   ~ScopedReadCache();

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "common/check.h"
+#include "disk/rocksdb_env.h"
 #include "storage/cell_database.h"
 #include "storage/generation_set.h"
 #include "storage/rocksdb_options.h"
@@ -14,6 +15,14 @@ Result<> link_into_directory(Disk& disk, const std::string& path, const std::str
   return disk.link_file(path, directory / std::filesystem::path(path).filename());
 }
 
+// It does not sync the directory.
+Result<> create_synced_file(Disk& disk, const std::string& path, std::string_view contents) {
+  const auto file = disk.open_file(path, FileAccess::kCreate);
+  TWINSTORE_TRY_IO(file);
+  TWINSTORE_TRY_IO((*file)->append(contents));
+  return (*file)->sync();
+}
+
 Result<> copy_file_start(Disk& disk, const std::string& source, uint64_t size, const std::string& target) {
   const auto file = disk.open_file(source, FileAccess::kRead);
   TWINSTORE_TRY_IO(file);
@@ -22,7 +31,7 @@ Result<> copy_file_start(Disk& disk, const std::string& source, uint64_t size, c
   TWINSTORE_TRY_IO(read_size);
   if (*read_size != size)
     return make_error(ErrorCode::kDataLoss, "{} has {} bytes; expected {}", source, *read_size, size);
-  return disk.replace_file(target, bytes);
+  return create_synced_file(disk, target, bytes);
 }
 
 }  // namespace
@@ -41,7 +50,7 @@ Result<> TableSet::link_tables(const std::string& directory) {
     if (result && name.ends_with(".sst")) result = disk.link_file(directory_ + name, directory + name);
     if (!result || !name.starts_with("/MANIFEST-")) continue;
     result = copy_file_start(disk, directory_ + name, manifest_size, directory + name).and_then([&] {
-      return disk.replace_file(directory + "/CURRENT", name.substr(1) + '\n');
+      return create_synced_file(disk, directory + "/CURRENT", name.substr(1) + '\n');
     });
   }
   mutex_monitor_->run_as_holder([&] { status = database_->EnableFileDeletions(false); });
@@ -61,7 +70,7 @@ Result<> Generation::link_files(const std::string& directory, std::shared_ptr<co
       TWINSTORE_TRY_IO(link_into_directory(context_.disk, file->get_path(), directory));
       state.outcome_files.push_back(file->get_info());
     }
-    // This also syncs the links.
+    // This also syncs the names of all other files.
     return context_.disk.replace_file(directory + "/state", encode_generation_state(state));
   });
 }
@@ -97,6 +106,8 @@ std::vector<CellSpace> ValueCatalog::list_file_spaces(ValueFileNumber number) co
 // The catalog's entry is the commit point. Without it, the next open deletes the directory, and the reclaimer
 // the value files' links.
 Result<> CellDatabase::fork_space(const CellFork& fork) {
+  // The volume is paused for as long as these sequential reads and syncs take.
+  const ScopedReadCache cache;
   const auto source = open_generation(fork.source);
   TWINSTORE_TRY_IO(source);
   const std::shared_ptr<Generation> target = generations_->create_generation(fork.batch.space);

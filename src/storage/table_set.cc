@@ -203,7 +203,7 @@ Result<> TableSet::ingest_tables(const std::vector<CellFile>& tables) {
     // RocksDB 7.8 ignores errors when it reads the bounds of a table: it then aborts, or ingests the table
     // with an empty key range. It therefore gets those blocks from memory, after they have passed their
     // checksums.
-    const ScopedReadCache cache(argument.external_files);
+    const ScopedReadCache cache;
     for (const std::string& path : argument.external_files)
       TWINSTORE_TRY_IO(convert_status(read_table_bounds(context_.table_options, path)));
     // To choose a level, RocksDB reads the neighbouring tables while it holds its mutex.
