@@ -129,9 +129,11 @@ Result<> finish_snapshot(const ClientFactory& create_client, CallOptions options
   wire::BackupManifest& manifest = *catalog.mutable_snapshot();
   std::mutex mutex;
   std::vector<uint64_t> record_counts(catalog.bases(0).partitions_size());
+  std::vector<uint64_t> outcome_counts(record_counts.size());
   const auto report_progress = [&](std::string_view state) {
-    observer.report_progress(
-        fmt::format("{} {} records", state, std::reduce(record_counts.begin(), record_counts.end())));
+    observer.report_progress(fmt::format("{} {} records and {} outcomes", state,
+                                         std::reduce(record_counts.begin(), record_counts.end()),
+                                         std::reduce(outcome_counts.begin(), outcome_counts.end())));
   };
   // Every partition is scanned at once, because a snapshot that is not read expires.
   const BaseSource source{.create_client = create_client,
@@ -142,8 +144,9 @@ Result<> finish_snapshot(const ClientFactory& create_client, CallOptions options
                           .on_chunk_written =
                               [&](int partition, uint64_t record_count) {
                                 const std::scoped_lock lock(mutex);
-                                if (!catalog.bases(0).partitions(partition).has_outcomes())
-                                  record_counts[partition] = record_count;
+                                const bool has_outcomes =
+                                    catalog.bases(0).partitions(partition).has_outcomes();
+                                (has_outcomes ? outcome_counts : record_counts)[partition] = record_count;
                                 report_progress("saved");
                               },
                           .on_busy =

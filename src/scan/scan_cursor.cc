@@ -8,6 +8,11 @@ namespace {
 constexpr size_t kReadAheadBytes = size_t{8} << 20;
 constexpr size_t kMinReadBytes = size_t{4} << 10;
 constexpr size_t kMaxReadBytes = size_t{1} << 20;
+// A volume's share of one page may be a few records, and a read costs as much as hundreds. So each read of a
+// volume doubles, up to this count and to the volume's share of these bytes.
+constexpr size_t kMaxGrownReadCount = 256;
+constexpr size_t kMaxGrownReadAheadBytes = size_t{48} << 20;
+
 }  // namespace
 
 ScanCursor::ScanCursor(const NodeContext& context, const SnapshotAddress& address, const ScanPlan& plan)
@@ -78,9 +83,14 @@ void ScanCursor::read_ahead(size_t source_index) {
   Stream& stream = streams_[source_index];
   if (stream.is_reading || stream.next_key.empty() || stream.items.size() > stream.refill_count) return;
   stream.is_reading = true;
+  const size_t factor =
+      std::exchange(stream.growth_factor, std::min(2 * stream.growth_factor, kMaxGrownReadCount));
+  const size_t first_count = (2 * limit_ / streams_.size()) + 4;
+  const size_t count = std::max(first_count, std::min(first_count * factor, kMaxGrownReadCount));
+  const size_t total_bytes = std::min(kReadAheadBytes * count / first_count, kMaxGrownReadAheadBytes);
   start_read(source_index, std::nullopt,
-             make_scan_read({stream.next_key, end_key_}, 2 * limit_ / streams_.size() + 4,
-                            std::clamp(kReadAheadBytes / streams_.size(), kMinReadBytes, kMaxReadBytes)));
+             make_scan_read({stream.next_key, end_key_}, count,
+                            std::clamp(total_bytes / streams_.size(), kMinReadBytes, kMaxReadBytes)));
 }
 
 void ScanCursor::handle_records(const Call& call, wire::ScanReadReply& reply) {

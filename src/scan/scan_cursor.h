@@ -31,6 +31,8 @@ class ScanCursor final : public SnapshotReader {
     std::string next_key;
     // The next read starts when no more items than this are left.
     size_t refill_count = 0;
+    // The limits of the next read are this multiple of the first one's.
+    size_t growth_factor = 1;
     bool is_reading = false;
   };
 
