@@ -237,12 +237,14 @@ Result<uint64_t> write_records(const FileArguments& arguments, v1::ScanRequest r
   const RecordFormat format = arguments.get_format();
   std::string text = format_file_header(format);
   const auto write_page = [&](const v1::ScanResponse& page) -> Result<> {
+    request.set_page_token(page.next_page_token());
+    // The write blocks for as long as a pipe's consumer takes.
+    const auto renewal = (*client)->retain_snapshot(request, arguments.client->get_call_options());
     for (const v1::Record& record : page.records()) append_record(record, record.version(), format, text);
     if (std::fwrite(text.data(), 1, text.size(), output) != text.size() || std::fflush(output) != 0) {
       return make_error(ErrorCode::kInternal, "cannot write the export: {}", get_errno_message());
     }
     text.clear();
-    request.set_page_token(page.next_page_token());
     progress.print_progress("exported {} records", record_count += page.records_size());
     return {};
   };

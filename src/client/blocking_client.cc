@@ -94,7 +94,7 @@ Result<> BlockingClient::scan(v1::ScanRequest request,
                                 [&](const Error&) { return std::chrono::steady_clock::now() < deadline; });
     if (page) request.set_page_token(page->next_page_token());
     const Result<> handled = page.and_then([&](const v1::ScanResponse& response) {
-      const auto renewal = start_snapshot_renewal(client_, request, options.priority);
+      const auto renewal = retain_snapshot(request, options);
       return handle_page(response);
     });
     if (handled) continue;

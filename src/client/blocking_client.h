@@ -50,6 +50,11 @@ class BlockingClient {
   // Reads one page of the largest size, by default through the same node each time. While the cluster is busy
   // it calls `on_busy`, waits and retries, without limit.
   Result<v1::ScanResponse> scan_bulk_page(v1::ScanRequest request, CallOptions options, const Task& on_busy);
+  // Keeps the snapshot of the page token in `request` until the result is destroyed, and for an hour at most.
+  [[nodiscard]] std::shared_ptr<const void> retain_snapshot(const v1::ScanRequest& request,
+                                                            CallOptions options) {
+    return start_snapshot_renewal(client_, request, options.priority);
+  }
   // Reads one page, and repeats a busy refusal while `should_retry` agrees.
   Result<v1::ScanResponse> scan_page(const v1::ScanRequest& request, CallOptions options,
                                      const BusyHandler& should_retry);
