@@ -24,8 +24,8 @@ It can pass the snapshot on in turn: its fetched keys, and those in its log sinc
 Holders offer, because a restarted copy does not know what it lacks, and a paused scan sends no lease for a minute. They offer only after the epoch has changed since the pin, so a cluster without faults sends no message.
 A scrub's snapshot is never passed on, since it must show each copy's own records.
 
-**Limits.** A transfer reads one record at a time for each volume. On hard disks at peak load it may take about as long as the scan has run (estimated), and nothing makes the next restart wait.
-The snapshot is lost only if the last of its four holders restarts first. A holder whose log no longer reaches back to its capture cannot pass it on. A blackout loses it, and `backup create` then starts again.
+**Limits.** A transfer reads one record at a time for each volume. On hard disks at peak load it may take about as long as the scan has run (estimated). Status [waits](../bugs/bug-OT8-quick-rolling-restart-loses-snapshots.md) until each site has a holder.
+A holder whose log no longer reaches back to its capture [compares its records](../bugs/bug-OT2-trimmed-log-loses-snapshot.md) instead. A blackout loses it, and `backup create` then starts again.
 
 ## An isolated site
 

@@ -121,7 +121,7 @@ A [split](../../docs/growth.md#how-a-volume-splits) gives half of a parent volum
 | S2 | The child recovers from a copy that lacks the parent's last writes, or commits while the parent's former owner has a lease. | The child inherits the parent's configurations, and both begin a new tenure. C1, C3, L1 and L2 then cover the split. |
 | S3 | A record is acknowledged before the split. The parent logs it afterwards, the log releases it, and the child never gets it. | A part that was voted before a split belongs to both volumes. A log learns of the split before it accepts the parent's report. |
 | S4 | A node with an old map reads or writes the child's key in the parent. | A request names the volume's number of splits, and the owner ignores any other. The node divides the request again. |
-| S5 | A scan with an old map reads only the parent, which has deleted the child's keys. Or it reads a key from both. | Owners' replies make the scan's node apply the splits before its snapshot. A volume returns only the keys that it had when the snapshot was opened. |
+| S5 | A scan with an old map reads only the parent, which has deleted the child's keys. Or it reads a key from both. | Owners' replies make the scan's node apply the splits before its snapshot. The node compares the volumes once the snapshot is open. A volume returns only the keys that it had then. |
 | S6 | A backup resumes a partition on a new snapshot, in which that partition has other keys. | A later child joins its parent's partition. |
 | S7 | A feed passes the split in the parent's log before it has a position for the child, and skips the child's earlier changes. | A copy answers only a reader that has the same splits. The child's position starts at the parent's, and its earlier entries come from the parent's log. |
 | S8 | An uncommitted entry survives in the parent and not in the child, so a transaction is half applied. | A volume splits only while a commit log holds each transaction of its uncommitted entries. So one that is to be split takes no direct commit, and waits for the end of its load. |

@@ -70,6 +70,7 @@ No larger volumes have been split.
 |---|---|
 | All copies of the volume are in sync and on working disks, and every commit log serves | The pause stays short. No volume splits during a site outage. |
 | Each of its disks stays below 90% with another half of the volume's tables, which hold no [large values](../../docs/formats.md) | One volume may rewrite its half of a shared table before the other frees it. |
+| The previous splits' volumes have served for 1 s | A scan of the keyspace needs a moment at which no volume is paused ([OT1](../bugs/bug-OT1-split-fails-scans.md)). |
 | None of its disks is forking another volume | Forks run in sequence, so each would wait for the others ([OT11](../bugs/bug-OT11-split-stops-volumes.md)). |
 | Each of its disks has at most 8 copies and 1 GiB with foreign cells, or no such copy | That bounds the space and the work of the deletions. |
 | None of its disks is [migrating](../../docs/formats.md) | The earlier formats have no files per volume. |

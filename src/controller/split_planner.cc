@@ -12,8 +12,11 @@
 namespace twinstore {
 namespace {
 
-// A scan opens its snapshot again if one of its volumes is split meanwhile, so it needs pauses.
+// A scan opens its snapshot again if one of its volumes is split meanwhile, so all volumes serve for this
+// long between two revisions with splits.
 constexpr Duration kSplitInterval = 1s;
+// A fork that takes longer does not hold up the splits on other disks.
+constexpr Duration kMaxForkWait = 10s;
 // A disk takes part in further splits only while those with foreign cells stay within both limits. That
 // bounds the space of the tables that a purge rewrites.
 constexpr int kMaxPurgingCopyCount = 8;
@@ -76,6 +79,9 @@ class SplitPlan {
                             keyspace.name(), 2 * volumes.size()));
     }
   }
+
+  // Call after record_purges().
+  [[nodiscard]] bool has_forks() const { return !forking_disks_.empty(); }
 
   // Returns whether it split any.
   bool split_volumes() {
@@ -204,9 +210,12 @@ void SplitPlanner::add_changes(const ClusterMap& map, const ClusterView& view, c
   if (find_disk_without_inventory(map) != nullptr) return;
   SplitPlan plan(map, view, update);
   plan.record_purges();
+  if (plan.has_forks() && now < last_split_time_ + kMaxForkWait) next_split_time_ = now + kSplitInterval;
   if (now < next_split_time_) return;
   if (settings.splits_large_volumes) plan.double_large_keyspaces();
-  if (plan.split_volumes()) next_split_time_ = now + kSplitInterval;
+  if (!plan.split_volumes()) return;
+  last_split_time_ = now;
+  next_split_time_ = now + kSplitInterval;
 }
 
 uint32_t count_available_volume_ids(const wire::ClusterSettings& settings) {

@@ -14,6 +14,7 @@ class SplitPlanner {
                    wire::MapUpdate& update);
 
  private:
+  Time last_split_time_ = Time::min();
   Time next_split_time_ = Time::min();
 };
 

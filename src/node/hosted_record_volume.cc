@@ -27,7 +27,11 @@ void HostedRecordVolume::apply_map() {
       std::exchange(is_outvoted_, is_outvoted(get_node().map.get_volume(volume), get_disk()));
   // The scrub that ends a verdict says nothing about earlier snapshots.
   if (was_outvoted && !is_outvoted_) get_state().get_snapshots().release_closed_snapshots();
-  if (is_outvoted_) snapshot_receiver_.cancel_transfer();
+  // A salvage may discard commits that they show.
+  const Epoch salvage_epoch = get_node().map.get_volume(volume).salvage_epoch();
+  if (std::exchange(salvage_epoch_, salvage_epoch) != salvage_epoch || was_outvoted)
+    get_state().get_owner_snapshots() = {};
+  if (is_outvoted_) snapshot_receiver_.cancel_transfers();
   HostedVolume::apply_map();
   reject_misforked_base();
   if (!get_replication().is_owner() || std::exchange(tenure_, tenure) == tenure) return;
@@ -173,6 +177,10 @@ bool HostedRecordVolume::may_be_outvoted(VolumeId volume) const {
           !node.leases.has_excluded_verdicts(node.map.find_owner_node(volume), kComparedCopyLease));
 }
 
+OpenOwnerSnapshots* HostedRecordVolume::find_owner_snapshots() const {
+  return is_suspended() || may_be_outvoted(volume_) ? nullptr : &get_state().get_owner_snapshots();
+}
+
 void HostedRecordVolume::handle_scan_read(NodeId sender, const wire::ScanRead& read) {
   const wire::ScrubResult& last_scrub = get_node().map.get_volume(read.volume()).last_scrub();
   if (read.is_outvoted() && !read.has_unrecorded_scrub()) scrub_before_verdict_ = last_scrub;
@@ -204,6 +212,7 @@ void HostedRecordVolume::handle_snapshot_transfer(const wire::SnapshotTransfer& 
 void HostedRecordVolume::tick() {
   get_state().get_snapshots().release_expired(services_.snapshot_leases,
                                               !owner_ && !get_replication().is_in_sync());
+  get_state().get_owner_snapshots().remove_expired(get_node().runtime.get_task_time());
   if (!is_suspended()) snapshot_sender_.tick();
   snapshot_receiver_.tick();
   HostedVolume::tick();

@@ -60,10 +60,15 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   void report_split_state(wire::NodeReport& report) const;
   // Null unless it serves, or reads before its takeover.
   [[nodiscard]] OwnerContext* find_owner_context();
+  // Null if a scrub may have outvoted this copy.
+  [[nodiscard]] OpenOwnerSnapshots* find_owner_snapshots() const;
   // Reads a snapshot; any copy that has it may answer.
   void handle_scan_read(NodeId sender, const wire::ScanRead& read);
   void handle_copy_read(NodeId sender, wire::CopyRead& read);
   void handle_snapshot_transfer(const wire::SnapshotTransfer& transfer);
+  [[nodiscard]] bool has_unmirrored_snapshot() const {
+    return !is_suspended() && snapshot_sender_.has_unmirrored_snapshot();
+  }
   [[nodiscard]] IntactValueFinder& get_value_finder() { return value_finder_; }
   // For a copy that was just forked from `parent`: takes over its part in the scrubs that the map lacks.
   void inherit_verdicts(const HostedRecordVolume& parent) {
@@ -109,6 +114,7 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   std::unique_ptr<ReadOnlyOwner> read_only_owner_;
   // According to the map.
   bool is_outvoted_ = false;
+  Epoch salvage_epoch_ = 0;
   // The epoch of the scrub that found this copy misforked, and the generation of its cells then.
   std::pair<Epoch, uint32_t> misforked_base_;
   // The map's scrub result when an owner of release 0.3.0 said that this copy is outvoted. It serves no scan

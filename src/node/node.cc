@@ -208,7 +208,7 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
       scrubber_.handle_step_reply(message.snapshot_step_reply());
       return scans_.handle_step_reply(message.snapshot_step_reply());
     case wire::PeerMessage::kOwnerScanReply:
-      return scans_.handle_owner_reply(*message.mutable_owner_scan_reply());
+      return scans_.handle_owner_reply(sender, *message.mutable_owner_scan_reply());
     case wire::PeerMessage::kScanReadReply:
       scrubber_.handle_read_reply(message.scan_read_reply());
       return scans_.handle_read_reply(sender, *message.mutable_scan_read_reply());
@@ -261,6 +261,7 @@ void Node::handle_map_update(const wire::MapUpdate& update) {
   clock_.set_expected_peers(list_working_peers(get_map(), options_.id));
   disks_.attach_registered_disks(volumes_, map_follower_);
   space_guard_.apply_map(update);
+  scans_.apply_map(update);
   const bool has_lost_ownership = volumes_.apply_map(update);
   for (MessageQueue::Entry& entry : early_messages_.take_all()) {
     if (entry.message.required_revision() > get_map().get_revision()) {

@@ -24,9 +24,15 @@ size_t count_blocked_transactions(HostedVolume& copy) {
   return records == nullptr ? 0 : records->get_blocked_count();
 }
 
+bool has_unmirrored_snapshot(HostedVolume& copy) {
+  const HostedRecordVolume* records = as_record_volume(get_volume(copy), &copy);
+  return records != nullptr && records->has_unmirrored_snapshot();
+}
+
 // Whether `copy` needs every tick, or has something to report, although no message arrives.
 bool has_lasting_work(HostedVolume& copy) {
   const ReplicatedVolume& replication = copy.get_replication();
+  if (has_unmirrored_snapshot(copy)) return true;
   if (!replication.is_owner()) return !replication.is_in_sync();
   return is_commit_log(get_volume(copy)) || !copy.is_serving() || replication.make_report() ||
          count_blocked_transactions(copy) > 0 || as_record_volume(get_volume(copy), &copy)->has_split_work();
@@ -190,6 +196,10 @@ bool VolumeHost::try_delete_copy(VolumeId volume, DiskId disk) {
         !find_copy(volume, disk)->get_replication().get_history_check().try_accept_history(*copy.history) ||
         !copy.return_time || !std::ranges::all_of(list_dependent_volumes(volume, disk), is_confirmed))
       return false;
+    // No other copy has the snapshots that this one opened as the owner.
+    const OpenOwnerSnapshots* snapshots =
+        as_record_volume(volume, find_copy(volume, disk))->find_owner_snapshots();
+    if (snapshots != nullptr && !snapshots->is_empty() && !is_filling(disks_.at(disk))) return false;
   }
   TWINSTORE_PROBE("node.remove_copy");
   // An interrupted fork may have written to them.
@@ -317,6 +327,17 @@ bool VolumeHost::can_skip_fork(VolumeId parent, DiskId disk) const {
 IntactValueFinder* VolumeHost::find_value_finder(VolumeId volume, DiskId disk) {
   HostedRecordVolume* copy = as_record_volume(volume, find_copy(volume, disk));
   return copy == nullptr ? nullptr : &copy->get_value_finder();
+}
+
+OwnerScanServer::CopyList VolumeHost::list_owner_snapshots(VolumeId volume) {
+  OwnerScanServer::CopyList list;
+  const auto copies = copies_.find(volume);
+  if (copies == copies_.end() || is_commit_log(volume)) return list;
+  for (HostedVolume* copy : copies->second) {
+    if (OpenOwnerSnapshots* snapshots = as_record_volume(volume, copy)->find_owner_snapshots())
+      list.emplace_back(copy->get_disk(), snapshots);
+  }
+  return list;
 }
 
 void VolumeHost::start_forks() { forks_.start_forks(std::bind_front(&VolumeHost::can_skip_fork, this)); }
@@ -483,7 +504,7 @@ std::deque<HostedVolume*> VolumeHost::start_sweep() {
 void VolumeHost::tick_copy(HostedVolume& copy, bool is_sweep) {
   copy.tick();
   if (is_sweep && has_lasting_work(copy)) ticks_.activate(copy, context_.runtime.now());
-  if (count_blocked_transactions(copy) > 0) ticks_.request_report(copy);
+  if (count_blocked_transactions(copy) > 0 || has_unmirrored_snapshot(copy)) ticks_.request_report(copy);
 }
 
 void VolumeHost::tick() {
@@ -523,9 +544,12 @@ bool VolumeHost::report_copy(HostedVolume& copy, wire::NodeReport& report) const
     *disk->add_waiting_copies() = make_inventory_entry(copy);
   }
   ReplicatedVolume& replication = copy.get_replication();
-  if (!replication.is_owner()) return is_waiting;
+  const bool is_unmirrored = has_unmirrored_snapshot(copy);
+  if (is_unmirrored) report.add_unmirrored_snapshot_volumes(row.id());
+  if (!replication.is_owner()) return is_waiting || is_unmirrored;
   // The owner's own sync may activate an epoch.
-  bool needs_report = is_waiting || !copy.is_serving() || row.activated_epoch() < row.config().epoch();
+  bool needs_report =
+      is_waiting || is_unmirrored || !copy.is_serving() || row.activated_epoch() < row.config().epoch();
   if (auto volume = replication.make_report()) {
     *report.add_volumes() = std::move(*volume);
     needs_report = true;

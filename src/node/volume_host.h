@@ -91,6 +91,7 @@ class VolumeHost final : public DiskSet::Listener {
   // Like find_owner(), for an event that may start a timer.
   HostedVolume* activate_owner(VolumeId volume);
   IntactValueFinder* find_value_finder(VolumeId volume, DiskId disk);
+  OwnerScanServer::CopyList list_owner_snapshots(VolumeId volume);
   // Returns all copies.
   std::deque<HostedVolume*> start_sweep();
   void tick_copy(HostedVolume& copy, bool is_sweep);
@@ -104,7 +105,8 @@ class VolumeHost final : public DiskSet::Listener {
   const MapFollower& map_follower_;
   RecordVolumeServices services_;
   OwnerScanServer owner_scans_{context_, services_.clock,
-                               [this](VolumeId volume) { return find_owner_context(volume); }};
+                               [this](VolumeId volume) { return find_owner_context(volume); },
+                               std::bind_front(&VolumeHost::list_owner_snapshots, this)};
   std::map<DiskId, LocalDisk> disks_;
   // A node has more than one copy of a volume only while some are stale.
   absl::flat_hash_map<VolumeId, absl::InlinedVector<HostedVolume*, 1>> copies_;

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kCheckpointInterval = 1s;
 constexpr size_t kCheckpointBytes = 1 << 20;
+// A snapshot copies the buffered writes, so more than this go to the store before a pin.
+constexpr size_t kMaxPinnedBufferBytes = 16 << 10;
 // Each checkpoint rewrites the header, which is large on a busy commit log, so it follows this many times as
 // many bytes of cells or records.
 constexpr size_t kCellBytesPerHeaderByte = 16;
@@ -193,6 +195,9 @@ void Replica::advance_commit(LogIndex commit_index) {
 
 void Replica::apply_committed() {
   while (!unapplied_.empty() && applied_.index < commit_index_) {
+    if (cells_.get_buffered_bytes() > kMaxPinnedBufferBytes &&
+        unapplied_.front().payload->starts_with(kSnapshotStepEntryKind))
+      write_checkpoint(nullptr);
     const LogEntry entry = std::move(unapplied_.front());
     unapplied_.pop_front();
     unapplied_bytes_ -= entry.payload->size();

@@ -7,6 +7,9 @@
 namespace twinstore {
 namespace {
 
+// After this long, a volume is asked again if its node has answered without it, as during a fork.
+constexpr Duration kPausedVolumeDelay = 40ms;
+
 // The lowest version of a new snapshot, even if the scanned volumes logged nothing since. A
 // snapshot with a lower version would appear to precede the end of a restore that changed only other volumes.
 Timestamp find_min_snapshot_version(const wire::ClusterSettings& settings) {
@@ -48,9 +51,9 @@ void OwnerSnapshotOpener::send_requests() {
   OwnerScanRound round(context_, header_);
   for (const VolumeId volume : unanswered_volumes_) {
     if (status_) status_ = check_volume_available(context_, volume, false);
-    round.add_volume(volume);
+    if (status_) round.add_volume(context_.map.find_owner_node(volume), volume);
   }
-  if (status_) round.send_requests();
+  if (status_) awaited_reply_count_ = round.send_requests();
 }
 
 void OwnerSnapshotOpener::handle_reply(const wire::OwnerScanReply& reply) {
@@ -59,6 +62,8 @@ void OwnerSnapshotOpener::handle_reply(const wire::OwnerScanReply& reply) {
   if (reply.is_lost())
     status_ = make_error(ErrorCode::kAborted, "a volume's owner changed while the scan began");
   for (const VolumeId volume : reply.volumes()) unanswered_volumes_.erase(volume);
+  if (--awaited_reply_count_ == 0)
+    resend_time_ = std::min(resend_time_, context_.runtime.now() + kPausedVolumeDelay);
   max_timestamp_ = std::max(max_timestamp_, reply.max_timestamp());
   durable_timestamp_ = std::max(durable_timestamp_, reply.durable_timestamp());
   if (!status_ || !unanswered_volumes_.empty() || header_.kind() == wire::OwnerScanRequest::KIND_CLOSE)

@@ -36,6 +36,8 @@ class OwnerSnapshotOpener {
   std::set<VolumeId> unanswered_volumes_;
   Timestamp max_timestamp_ = 0;
   Timestamp durable_timestamp_;
+  // The requests of the last send_requests() that have no reply.
+  int awaited_reply_count_ = 0;
   Duration timeout_{};
   Time resend_time_{};
   Result<> status_;

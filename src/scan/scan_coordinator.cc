@@ -70,7 +70,7 @@ void ScanCoordinator::scan(RequestContext request, const v1::ScanRequest& body,
   const Time now = context_.runtime.now();
   scan.truncation_time = now + (request.deadline - now) * kPageFillTimePercent / 100;
   scan.done = std::move(done);
-  scan.has_restarted = false;
+  scan.restart_revision.reset();
   if (scan.plan.position) {
     scan.position = *scan.plan.position;
     scan.is_on_owners = scan.position.owner_instance() != 0;
@@ -167,6 +167,17 @@ bool ScanCoordinator::is_long(const Scan& scan) const {
          can_log_snapshot(scan.plan);
 }
 
+bool ScanCoordinator::exceeds_owner_memory(const Scan& scan) const {
+  return scan.cursor->exceeds_memory_limit() && can_log_snapshot(scan.plan);
+}
+
+// The owners' replies have made this node apply every split that precedes the snapshot (S5).
+bool ScanCoordinator::has_missed_split(const Scan& scan) const {
+  if (context_.map.get_splits().get_child_count() == 0) return false;
+  ScanPlan current = scan.plan;
+  return update_volumes(context_.map, current);
+}
+
 // A first page on the owners that does not end a long scan is read again from a replicated snapshot.
 bool ScanCoordinator::can_truncate_page(const Scan& scan) {
   return scan.done && scan.cursor && !scan.is_verifying &&
@@ -174,8 +185,10 @@ bool ScanCoordinator::can_truncate_page(const Scan& scan) {
 }
 
 bool ScanCoordinator::can_restart(const Scan& scan) const {
-  if (!scan.done || scan.has_restarted || scan.plan.needs_replicas) return false;
+  // Without a split or another change of the map, a second loss is an eviction, which would recur.
+  if (!scan.done || scan.restart_revision == context_.map.get_revision()) return false;
   if (!scan.plan.position) return true;
+  if (scan.plan.needs_replicas) return false;
   // Wall clocks decide only whether an expired token gets another chance.
   const wire::ReturnedRecords& returned = scan.position.returned();
   return returned.count() != 0 && returned.count() <= kMaxScanLimit &&
@@ -205,6 +218,7 @@ void ScanCoordinator::open_snapshot(uint32_t id, Scan& scan, bool is_on_owners) 
   scan.position.set_snapshot_id(snapshot);
   scan.position.set_scan_id(snapshot);
   scan.position.clear_owner_instance();
+  scan.position.set_map_revision(is_on_owners ? context_.map.get_revision() : 0);
   scan.position.set_last_volume(scan.plan.volumes.empty() ? 0 : std::ranges::max(scan.plan.volumes));
   scan.confirmation_timestamp.reset();
   scan.open_timestamp = 0;
@@ -229,7 +243,8 @@ void ScanCoordinator::start_cursor(uint32_t id, Scan& scan) {
   if (!scan.cursor) {
     const SnapshotAddress address{
         id, scan.position.snapshot_id(),
-        scan.is_on_owners ? std::optional(scan.position.owner_instance()) : std::nullopt};
+        scan.is_on_owners ? std::optional(scan.position.owner_instance()) : std::nullopt,
+        scan.position.map_revision(), owners_};
     if (scan.plan.is_aggregate) {
       scan.cursor = std::make_unique<AggregateCursor>(context_, address, scan.plan);
     } else {
@@ -276,7 +291,7 @@ void ScanCoordinator::handle_read_reply(NodeId sender, wire::ScanReadReply& repl
   advance(entry);
 }
 
-void ScanCoordinator::handle_owner_reply(wire::OwnerScanReply& reply) {
+void ScanCoordinator::handle_owner_reply(NodeId sender, wire::OwnerScanReply& reply) {
   const uint64_t id = reply.reads().empty() ? reply.snapshot_id() : reply.reads(0).call_id();
   const auto entry = scans_.find(id >> 32);
   if (entry == scans_.end() || entry->second.position.snapshot_id() != reply.snapshot_id()) return;
@@ -289,7 +304,7 @@ void ScanCoordinator::handle_owner_reply(wire::OwnerScanReply& reply) {
                           reply.blocked_volume()));
   }
   if (scan.owner_opener) scan.owner_opener->handle_reply(reply);
-  if (scan.cursor) scan.cursor->handle_owner_reply(reply);
+  if (scan.cursor) scan.cursor->handle_owner_reply(sender, reply);
   const bool is_wide = scan.plan.volumes.size() > 1;
   advance(entry);
   if (is_wide) start_queued_scans();
@@ -303,7 +318,10 @@ void ScanCoordinator::advance(ScanMap::iterator entry) {
     if (!is_open) return handle_error(entry, is_open.error());
     if (!*is_open) return;
     clock_.observe(scan.opener ? scan.opener->get_timestamp() : scan.owner_opener->get_instance());
-    if (scan.open_timestamp == 0) scan.open_timestamp = clock_.generate_timestamp();
+    if (scan.open_timestamp == 0) {
+      if (has_missed_split(scan)) return replace_snapshot(entry, scan.is_on_owners);
+      scan.open_timestamp = clock_.generate_timestamp();
+    }
     if (scan.plan.partition_count != 0) return finish_partitioning(entry);
     handle_open_snapshot(entry->first, scan);
   }
@@ -333,7 +351,7 @@ void ScanCoordinator::handle_error(ScanMap::iterator entry, Error error) {
   if (error.code != ErrorCode::kAborted || !can_restart(scan))
     return finish_scan(entry, tl::unexpected(std::move(error)));
   TWINSTORE_PROBE("scan.restart_on_new_snapshot");
-  scan.has_restarted = true;
+  scan.restart_revision = context_.map.get_revision();
   scan.is_verifying = scan.plan.position.has_value();
   replace_snapshot(entry, scan.is_verifying ? !is_long(scan) : scan.is_on_owners);
 }
@@ -348,11 +366,11 @@ bool ScanCoordinator::confirm_volumes(ScanMap::iterator entry) {
           scan.open_timestamp != 0 ? scan.open_timestamp : clock_.generate_timestamp();
     if (context_.leases.get_map_confirmation() < *scan.confirmation_timestamp) return false;
     scan.confirmation_timestamp.reset();
-  } else if (context_.map.get_splits().get_child_count() == 0) {
-    return true;
   }
-  // The owners' replies have made this node apply every split that precedes the snapshot (S5).
-  if (ScanPlan current = scan.plan; !update_volumes(context_.map, current)) return true;
+  // A split after the two rounds leaves the snapshot complete.
+  if (!(scan.open_timestamp == 0 && has_missed_split(scan)) &&
+      !(scan.plan.can_gain_volumes && has_new_keyspace(context_.map, scan.plan)))
+    return true;
   replace_snapshot(entry, scan.is_on_owners);
   return false;
 }
@@ -379,8 +397,9 @@ void ScanCoordinator::replace_snapshot(ScanMap::iterator entry, bool is_on_owner
 
 // If the new snapshot begins with the records of the earlier pages, those pages are also pages of it.
 void ScanCoordinator::finish_verification(ScanMap::iterator entry) {
-  if (!confirm_volumes(entry)) return;
   Scan& scan = entry->second;
+  if (exceeds_owner_memory(scan)) return replace_snapshot(entry, false);
+  if (!confirm_volumes(entry)) return;
   wire::ReturnedRecords current;
   add_returned_page(current, scan.cursor->take_page());
   if (current.digest() != scan.position.returned().digest()) {
@@ -422,7 +441,7 @@ void ScanCoordinator::finish_page(ScanMap::iterator entry) {
   const bool is_first_page = !scan.plan.position;
   scan.cursor->save_position(scan.position);
   const bool is_last_page = scan.position.next_key().empty() || scan.plan.is_single_page;
-  if (is_first_page && !is_last_page && scan.is_on_owners && is_long(scan)) {
+  if (is_first_page && !is_last_page && scan.is_on_owners && (is_long(scan) || exceeds_owner_memory(scan))) {
     TWINSTORE_PROBE("scan.fall_back_to_snapshot");
     return replace_snapshot(entry, false);
   }
@@ -535,7 +554,10 @@ void ScanCoordinator::send_owner_lease(const Scan& scan, const std::vector<Volum
   // In the same queue as the pins, so that a release does not overtake them.
   header.set_is_background(needs_two_rounds(scan.plan));
   OwnerScanRound round(context_, std::move(header));
-  for (const VolumeId volume : volumes) round.add_volume(volume);
+  for (const VolumeId volume : volumes) {
+    for (const NodeId node : owners_.list_snapshot_nodes(volume, scan.position.map_revision()))
+      round.add_volume(node, volume);
+  }
   round.send_requests();
 }
 

@@ -32,7 +32,9 @@ class ScanCoordinator {
 
   void handle_step_reply(const wire::SnapshotStepReply& reply);
   void handle_read_reply(NodeId sender, wire::ScanReadReply& reply);
-  void handle_owner_reply(wire::OwnerScanReply& reply);
+  void handle_owner_reply(NodeId sender, wire::OwnerScanReply& reply);
+  // Call with each update, once the map has applied it.
+  void apply_map(const wire::MapUpdate& update) { owners_.apply_update(update); }
   void tick();
 
   // The highest snapshot version that waits to be stored in the map, or 0.
@@ -58,8 +60,8 @@ class ScanCoordinator {
     bool is_on_owners = false;
     // No token refers to the snapshot yet.
     bool is_snapshot_new = false;
-    // The snapshot was lost and replaced during this request.
-    bool has_restarted = false;
+    // The map's revision when a lost snapshot was last replaced during this request.
+    std::optional<Revision> restart_revision;
     // The cursor is reading the records that earlier pages returned.
     bool is_verifying = false;
     // Of this node's clock when two rounds had opened the snapshot; otherwise 0.
@@ -92,6 +94,9 @@ class ScanCoordinator {
   [[nodiscard]] bool can_log_snapshot(const ScanPlan& plan) const;
   // Whether pages after the first need a replicated snapshot, and the volumes can log one.
   [[nodiscard]] bool is_long(const Scan& scan) const;
+  // Whether the owners lack the memory to keep the snapshot, and the volumes can log one instead.
+  [[nodiscard]] bool exceeds_owner_memory(const Scan& scan) const;
+  [[nodiscard]] bool has_missed_split(const Scan& scan) const;
   [[nodiscard]] static bool can_truncate_page(const Scan& scan);
   [[nodiscard]] bool can_restart(const Scan& scan) const;
   [[nodiscard]] bool has_unconfirmed_map() const;
@@ -129,6 +134,7 @@ class ScanCoordinator {
   HybridClock& clock_;
   const ElapsedClock& elapsed_clock_;
   CopyReader& copies_;
+  OwnerHistory owners_{context_};
   uint32_t next_id_;
   ScanMap scans_;
   std::deque<RecentSnapshot> recent_snapshots_;

@@ -226,6 +226,12 @@ bool update_volumes(const ClusterMap& map, ScanPlan& plan) {
   return std::exchange(plan.volumes, volumes) != volumes;
 }
 
+bool has_new_keyspace(const ClusterMap& map, const ScanPlan& plan) {
+  return std::ranges::any_of(find_volumes(map, plan), [&](VolumeId volume) {
+    return map.get_splits().get_parent(volume) == 0 && !std::ranges::binary_search(plan.volumes, volume);
+  });
+}
+
 Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request) {
   if (auto valid = validate_fields(map, request); !valid) return tl::unexpected(valid.error());
   if (!request.snapshot_prefixes().empty()) {

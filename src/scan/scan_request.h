@@ -70,6 +70,9 @@ std::vector<KeyRange> list_scanned_ranges(const ScanPlan& plan);
 // Sets `plan.volumes` to those of its whole range in `map`. Returns whether they changed.
 bool update_volumes(const ClusterMap& map, ScanPlan& plan);
 
+// Whether `map` has a keyspace in the range of `plan` that `plan.volumes` lack.
+bool has_new_keyspace(const ClusterMap& map, const ScanPlan& plan);
+
 // Adds `page` to what a scan has returned.
 void add_returned_page(wire::ReturnedRecords& returned, const v1::ScanResponse& page);
 

@@ -18,6 +18,12 @@ Lane get_lane(const wire::ScanRead& read) {
   return choose_bulk_lane(static_cast<WorkClass>(read.priority()));
 }
 
+tl::unexpected<Error> make_lost_snapshot_error(VolumeId volume) {
+  return make_error(ErrorCode::kAborted,
+                    "the scan's snapshot has expired, or volume {} has lost it; start the scan again",
+                    volume);
+}
+
 }  // namespace
 
 SnapshotReader::SnapshotReader(const NodeContext& context, const SnapshotAddress& address,
@@ -25,6 +31,8 @@ SnapshotReader::SnapshotReader(const NodeContext& context, const SnapshotAddress
     : context_(context),
       snapshot_(address.snapshot),
       owner_instance_(address.owner_instance),
+      map_revision_(address.map_revision),
+      owners_(address.owners),
       next_call_id_(uint64_t{address.cursor_id} << 32) {
   sources_.reserve(plan.volumes.size());
   for (const VolumeId volume : plan.volumes)
@@ -66,6 +74,17 @@ size_t SnapshotReader::count_reachable_copies(VolumeId volume) const {
   });
 }
 
+OwnerHistory::NodeList SnapshotReader::select_owner_nodes(const Call& call) {
+  // Only the owner can open a snapshot.
+  OwnerHistory::NodeList nodes = owners_.list_snapshot_nodes(
+      call.read.volume(), owner_instance_ == 0 ? context_.map.get_revision() : map_revision_);
+  nodes.erase(
+      std::ranges::remove_if(nodes, [&](NodeId node) { return call.missing_nodes.contains(node); }).begin(),
+      nodes.end());
+  if (status_ && nodes.empty()) status_ = make_lost_snapshot_error(call.read.volume());
+  return nodes;
+}
+
 void SnapshotReader::send_owner_reads() {
   if (unsent_call_ids_.empty()) return;
   wire::OwnerScanRequest header;
@@ -79,7 +98,7 @@ void SnapshotReader::send_owner_reads() {
     Call& call = calls_.at(call_id);
     call.resend_time = resend_time;
     if (status_) status_ = check_volume_available(context_, call.read.volume(), false);
-    round.add_read(call.read);
+    for (const NodeId node : select_owner_nodes(call)) round.add_read(node, call.read);
   }
   if (status_) round.send_requests();
 }
@@ -97,10 +116,18 @@ void SnapshotReader::send_call(Call& call) {
   context_.send_to_disk(call.read.disk(), get_lane(call.read), std::move(message));
 }
 
-void SnapshotReader::handle_owner_reply(wire::OwnerScanReply& reply) {
+void SnapshotReader::handle_owner_reply(NodeId sender, wire::OwnerScanReply& reply) {
   if (status_ && reply.is_busy() && owner_instance_ == 0)
     status_ = make_scan_busy_error("the volume's owner has too many scan reads or replies queued");
-  for (wire::ScanReadReply& read_reply : *reply.mutable_reads()) apply_reply(read_reply);
+  exceeds_memory_limit_ |= reply.exceeds_memory_limit();
+  for (wire::ScanReadReply& read_reply : *reply.mutable_reads()) {
+    if (read_reply.status() != wire::ScanReadReply::STATUS_MISSING) {
+      apply_reply(read_reply);
+    } else if (const auto entry = calls_.find(read_reply.call_id()); entry != calls_.end()) {
+      entry->second.missing_nodes.insert(sender);
+      select_owner_nodes(entry->second);
+    }
+  }
   send_owner_reads();
 }
 
@@ -143,11 +170,8 @@ bool SnapshotReader::is_snapshot_missing(const Call& call) const {
 void SnapshotReader::handle_refusal(Call& call, wire::ScanReadReply::Status status) {
   const Source& source = sources_[call.source_index];
   TWINSTORE_PROBE("scan.try_another_copy");
-  if (status == wire::ScanReadReply::STATUS_MISSING && (owner_instance_ || is_snapshot_missing(call))) {
-    status_ = make_error(ErrorCode::kAborted,
-                         "the scan's snapshot has expired, or volume {} has lost it; start the scan again",
-                         source.volume);
-  }
+  if (status == wire::ScanReadReply::STATUS_MISSING && is_snapshot_missing(call))
+    status_ = make_lost_snapshot_error(source.volume);
   // Another copy's snapshot may have a value that was overwritten before it could be repaired.
   if (status == wire::ScanReadReply::STATUS_DAMAGED &&
       (owner_instance_ || call.failure_count + 1 >= count_reachable_copies(source.volume)))

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "replication/context.h"
+#include "scan/owner_history.h"
 #include "scan/scan_request.h"
 #include "transaction/snapshot/snapshot_set.h"
 
@@ -14,6 +16,9 @@ struct SnapshotAddress {
   SnapshotId snapshot = 0;
   // Set for an owner snapshot; with 0, the first read opens that of a single volume.
   std::optional<uint64_t> owner_instance;
+  // See ScanPosition.map_revision.
+  Revision map_revision = 0;
+  const OwnerHistory& owners;
 };
 
 // Reads the volumes of a snapshot for a subclass, which makes pages of the replies. It reads a replicated
@@ -26,7 +31,7 @@ class SnapshotReader {
   // Adds nothing further to the page, unless it is empty.
   virtual void truncate_page() = 0;
   void handle_reply(NodeId sender, wire::ScanReadReply& reply);
-  void handle_owner_reply(wire::OwnerScanReply& reply);
+  void handle_owner_reply(NodeId sender, wire::OwnerScanReply& reply);
   void tick();
 
   // Whether the page is complete, or why the scan cannot go on.
@@ -37,6 +42,8 @@ class SnapshotReader {
   virtual void save_position(wire::ScanPosition& position) const = 0;
   virtual v1::ScanResponse take_page() = 0;
   [[nodiscard]] std::optional<uint64_t> get_owner_instance() const { return owner_instance_; }
+  // See OwnerScanReply.exceeds_memory_limit.
+  [[nodiscard]] bool exceeds_memory_limit() const { return exceeds_memory_limit_; }
 
  protected:
   struct Call {
@@ -49,6 +56,8 @@ class SnapshotReader {
     // The last disk asked on each node. A reply does not name its disk.
     std::map<NodeId, DiskId> asked_disks = {};
     size_t missing_count = 0;
+    // The nodes that lack the owner snapshot.
+    std::set<NodeId> missing_nodes = {};
     // Refusals and timeouts.
     size_t failure_count = 0;
   };
@@ -82,12 +91,17 @@ class SnapshotReader {
   [[nodiscard]] size_t count_reachable_copies(VolumeId volume) const;
   [[nodiscard]] bool should_await_reply(const Call& call) const;
   [[nodiscard]] bool is_snapshot_missing(const Call& call) const;
+  // Those that may have the owner snapshot. It fails the scan if there is none.
+  OwnerHistory::NodeList select_owner_nodes(const Call& call);
   void apply_reply(wire::ScanReadReply& reply);
   void handle_refusal(Call& call, wire::ScanReadReply::Status status);
   [[nodiscard]] std::vector<DiskId> get_candidates(VolumeId volume) const;
 
   const SnapshotId snapshot_;
   std::optional<uint64_t> owner_instance_;
+  const Revision map_revision_;
+  const OwnerHistory& owners_;
+  bool exceeds_memory_limit_ = false;
   std::vector<Source> sources_;
   uint64_t next_call_id_;
   std::map<uint64_t, Call> calls_;

@@ -7,8 +7,6 @@ namespace twinstore {
 namespace {
 
 constexpr Duration kResendInterval = 300ms;
-// A transfer ends if its holder has made no offer for this long.
-constexpr Duration kOfferTimeout = 5s;
 
 }  // namespace
 
@@ -25,28 +23,40 @@ void SnapshotReceiver::handle_offer(const wire::SnapshotTransfer& transfer) {
         node_.map.get_volume(replica_.get_volume()).config().epoch());
     return node_.send_to_disk(transfer.source_disk(), Lane::kData, std::move(message));
   }
-  if (transfer_) {
-    if (transfer_->id == id && transfer_->holder == transfer.source_disk())
-      transfer_->offer_time = node_.runtime.now();
-    return;
-  }
+  Offer& known = offers_
+                     .try_emplace(id, Offer{transfer.source_disk(), offer.timestamp(),
+                                            static_cast<WorkClass>(offer.priority()), offer.min_index()})
+                     .first->second;
+  if (known.holder == transfer.source_disk()) known.time = node_.runtime.now();
+  start_next_transfer();
+}
+
+void SnapshotReceiver::cancel_transfers() {
+  offers_.clear();
+  transfer_.reset();
+}
+
+void SnapshotReceiver::start_next_transfer() {
   const LogPosition applied = replica_.get_applied();
-  if (is_disk_full() || !replica_.is_base_usable() ||
-      applied.index < std::max(offer.min_index(), replica_.get_consistent_index()))
+  if (transfer_ || is_disk_full() || !replica_.is_base_usable() ||
+      applied.index < replica_.get_consistent_index())
     return;
-  transfer_ = std::make_unique<Transfer>(
-      Transfer{.id = id,
-               .holder = transfer.source_disk(),
-               .scratch_volume = scratch_ids_.allocate_id(),
-               .snapshot = {.records = std::make_unique<RecordSnapshot>(replica_.get_cells(),
-                                                                        kFirstOutcomeKey, kEndRecordKey),
-                            .capture_index = applied.index,
-                            .first_later_index = applied.index + 1,
-                            .pin_timestamp = offer.timestamp(),
-                            .timestamp = offer.timestamp(),
-                            .has_initial_lease = true,
-                            .priority = static_cast<WorkClass>(offer.priority())},
-               .offer_time = node_.runtime.now()});
+  const auto next = std::ranges::find_if(
+      offers_, [&](const auto& entry) { return applied.index >= entry.second.min_index; });
+  if (next == offers_.end()) return;
+  const auto& [id, offer] = *next;
+  transfer_ = std::make_unique<Transfer>(Transfer{
+      .id = id,
+      .holder = offer.holder,
+      .scratch_volume = scratch_ids_.allocate_id(),
+      .snapshot = {
+          .records = std::make_unique<RecordSnapshot>(replica_.get_cells(), kFirstOutcomeKey, kEndRecordKey),
+          .capture_index = applied.index,
+          .first_later_index = applied.index + 1,
+          .pin_timestamp = offer.timestamp,
+          .timestamp = offer.timestamp,
+          .has_initial_lease = true,
+          .priority = offer.priority}});
   transfer_->request.set_epoch(applied.epoch);
   transfer_->request.set_index(applied.index);
   request_next_page(*transfer_);
@@ -77,14 +87,18 @@ void SnapshotReceiver::handle_page(const wire::SnapshotTransfer& transfer) {
         if (!is_last_page) return request_next_page(*transfer_);
         TWINSTORE_PROBE("snapshot.finish_transfer");
         snapshots_.add_snapshot(transfer_->id, std::move(transfer_->snapshot));
+        offers_.erase(transfer_->id);
         transfer_.reset();
+        start_next_transfer();
       });
 }
 
 void SnapshotReceiver::tick() {
-  if (!transfer_) return;
+  if (offers_.empty()) return;
   const Time now = node_.runtime.now();
-  if (now >= transfer_->offer_time + kOfferTimeout || is_disk_full()) return transfer_.reset();
+  std::erase_if(offers_, [&](const auto& entry) { return now >= entry.second.time + kSnapshotOfferTimeout; });
+  if (transfer_ && (!offers_.contains(transfer_->id) || is_disk_full())) transfer_.reset();
+  if (!transfer_) return start_next_transfer();
   if (transfer_->request.call_id() != 0 && now >= transfer_->resend_time) send_request(*transfer_);
 }
 

@@ -15,10 +15,19 @@ class SnapshotReceiver {
   // The copy is in sync.
   void handle_offer(const wire::SnapshotTransfer& transfer);
   void handle_page(const wire::SnapshotTransfer& transfer);
-  void cancel_transfer() { transfer_.reset(); }
+  void cancel_transfers();
   void tick();
 
  private:
+  struct Offer {
+    DiskId holder = 0;
+    Timestamp timestamp = 0;
+    WorkClass priority = WorkClass::kCounter;
+    LogIndex min_index = 0;
+    // The holder repeats its offer for as long as it can answer.
+    Time time{};
+  };
+
   struct Transfer {
     SnapshotId id = 0;
     DiskId holder = 0;
@@ -27,11 +36,10 @@ class SnapshotReceiver {
     // Its call id is 0 while a page is being stored.
     wire::SnapshotTransfer::Request request;
     Time resend_time{};
-    // The holder repeats its offer for as long as it can answer.
-    Time offer_time{};
   };
 
   [[nodiscard]] bool is_disk_full() const;
+  void start_next_transfer();
   void request_next_page(Transfer& transfer) const;
   void send_request(Transfer& transfer) const;
 
@@ -40,6 +48,8 @@ class SnapshotReceiver {
   SnapshotSet& snapshots_;
   SnapshotLeases& leases_;
   ScratchVolumeIds& scratch_ids_;
+  // Of the snapshots that this copy lacks, including that of `transfer_`.
+  std::map<SnapshotId, Offer> offers_;
   std::unique_ptr<Transfer> transfer_;
 };
 

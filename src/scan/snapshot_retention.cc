@@ -8,13 +8,13 @@ namespace {
 // Below the fill at which the controller stops placing copies on a disk.
 constexpr double kMaxUsedFraction = 0.7;
 
+}  // namespace
+
 bool is_filling(const LocalDisk& disk) {
   const DiskHealth health = disk.store.get_health();
   return static_cast<double>(health.used_bytes) >
          kMaxUsedFraction * static_cast<double>(health.capacity_bytes);
 }
-
-}  // namespace
 
 bool lacks_local_copy(const NodeContext& context, const wire::VolumeInfo& volume) {
   const wire::NodeInfo* own_node = context.map.find_node(context.node);

@@ -2,6 +2,7 @@
 
 #include "common/stored_message.h"
 #include "replication/entry_body.h"
+#include "scan/snapshot_difference.h"
 #include "transaction/command_codec.h"
 #include "transaction/purged_keys.h"
 #include "transaction/write_list.h"
@@ -65,40 +66,74 @@ void SnapshotSender::tick() {
 }
 
 void SnapshotSender::send_due_offers() {
-  is_task_posted_ = false;
+  is_task_posted_ = has_unmirrored_snapshot_ = false;
   next_offer_time_ = Time::max();
-  std::erase_if(offers_, [&](const auto& entry) { return snapshots_.find_snapshot(entry.first) == nullptr; });
   const wire::VolumeInfo* volume = node_.map.find_volume(replica_.get_volume());
-  if (volume == nullptr) return;
-  const wire::VolumeConfig& config = volume->config();
   // Any other copy does not reach the receiver's index.
-  if (find_member(config, replica_.get_disk().id) == nullptr) return;
+  if (volume == nullptr || find_member(volume->config(), replica_.get_disk().id) == nullptr)
+    return offers_.clear();
+  std::erase_if(offers_, [&](const auto& entry) { return snapshots_.find_snapshot(entry.first) == nullptr; });
+  const Time now = node_.runtime.now();
   for (const auto& [id, snapshot] : snapshots_.get_all()) {
-    // Every in-sync member of the pin's epoch has applied the pin. A scrub compares each copy's own records.
-    if (get_epoch_at(replica_.get_lineage(), snapshot.capture_index) == config.epoch() ||
-        snapshot.timestamp == 0 || snapshot.use < SnapshotUse::kUnread ||
-        snapshot.priority == WorkClass::kScrub)
-      continue;
     Offers& offers = offers_[id];
-    if (std::exchange(offers.epoch, config.epoch()) != config.epoch()) {
-      offers.holders.clear();
-      offers.round_count = 0;
-      offers.next_time = {};
-    }
-    if (offers.is_trimmed) continue;
-    if (node_.runtime.now() >= offers.next_time) send_offers(id, snapshot, offers);
+    update_holders(snapshot, offers);
+    const auto is_abandoned = [&](const auto& entry) {
+      return now >= entry.second.request_time + kSnapshotOfferTimeout;
+    };
+    // That also drops their reads.
+    if (std::erase_if(offers.comparisons, is_abandoned) > 0) offers.active_calls.clear();
+    const auto has_confirmed = [&](const wire::Member& member) {
+      return offers.has_confirmed(member.disk());
+    };
+    // A scrub compares each copy's own records.
+    if (snapshot.timestamp == 0 || snapshot.use < SnapshotUse::kUnread ||
+        snapshot.priority == WorkClass::kScrub || offers.has_failed ||
+        std::ranges::all_of(volume->config().members(), has_confirmed))
+      continue;
+    if (now >= offers.next_time) send_offers(id, snapshot, offers);
     next_offer_time_ = std::min(next_offer_time_, offers.next_time);
+    // A copy that has just received the snapshot knows no other holder until both sites have had an offer.
+    has_unmirrored_snapshot_ |=
+        !is_mirrored(offers) && (!snapshot.is_received() || offers.total_round_count > 2);
   }
+}
+
+void SnapshotSender::update_holders(const SnapshotSet::Snapshot& snapshot, Offers& offers) const {
+  const wire::VolumeConfig& config = node_.map.get_volume(replica_.get_volume()).config();
+  if (std::exchange(offers.epoch, config.epoch()) == config.epoch()) return;
+  offers.round_count = 0;
+  offers.next_time = {};
+  std::erase_if(offers.holders, [&](const auto& entry) {
+    const wire::Member* member = find_member(config, entry.first);
+    return member == nullptr || !member->is_in_sync() || member->incarnation() != entry.second.incarnation;
+  });
+  // Every in-sync member of the pin's epoch has applied the pin.
+  const bool is_pin_epoch = !snapshot.is_received() &&
+                            get_epoch_at(replica_.get_lineage(), snapshot.capture_index) == config.epoch();
+  for (const wire::Member& member : config.members()) {
+    if (member.disk() == replica_.get_disk().id || (is_pin_epoch && member.is_in_sync()))
+      offers.holders[member.disk()] = {member.incarnation(), config.epoch()};
+  }
+}
+
+bool SnapshotSender::is_mirrored(const Offers& offers) const {
+  const auto& members = node_.map.get_volume(replica_.get_volume()).config().members();
+  return std::ranges::all_of(members, [&](const wire::Member& member) {
+    return std::ranges::any_of(offers.holders, [&](const auto& holder) {
+      return node_.map.get_disk_site(holder.first) == node_.map.get_disk_site(member.disk());
+    });
+  });
 }
 
 void SnapshotSender::send_offers(SnapshotId id, const SnapshotSet::Snapshot& snapshot, Offers& offers) const {
   offers.next_time = node_.runtime.now() + kOfferInterval;
+  ++offers.total_round_count;
   // A receiver takes the first offer, which should come from its own site.
   const bool includes_other_site = offers.round_count++ > 0;
   const wire::VolumeConfig& config = node_.map.get_volume(replica_.get_volume()).config();
   const DiskId own_disk = replica_.get_disk().id;
   for (const wire::Member& member : config.members()) {
-    if (!member.is_in_sync() || member.disk() == own_disk || offers.holders.contains(member.disk()) ||
+    if (!member.is_in_sync() || offers.has_confirmed(member.disk()) ||
         (!includes_other_site && node_.map.get_disk_site(member.disk()) != node_.map.get_disk_site(own_disk)))
       continue;
     wire::PeerMessage message = make_transfer_message(replica_, member.disk(), id);
@@ -117,14 +152,22 @@ void SnapshotSender::send_offers(SnapshotId id, const SnapshotSet::Snapshot& sna
 
 void SnapshotSender::handle_confirmation(const wire::SnapshotTransfer& transfer) {
   const auto offers = offers_.find(transfer.snapshot_id());
-  if (offers != offers_.end() && offers->second.epoch == transfer.has_snapshot())
-    offers->second.holders.insert(transfer.source_disk());
+  const wire::VolumeConfig& config = node_.map.get_volume(replica_.get_volume()).config();
+  const wire::Member* member = find_member(config, transfer.source_disk());
+  if (offers == offers_.end() || member == nullptr || config.epoch() != transfer.has_snapshot()) return;
+  offers->second.holders[member->disk()] = {member->incarnation(), config.epoch()};
+  offers->second.comparisons.erase(member->disk());
+  if (has_unmirrored_snapshot_) next_offer_time_ = {};
 }
 
 void SnapshotSender::handle_request(const wire::SnapshotTransfer& transfer) {
   const wire::SnapshotTransfer::Request& request = transfer.request();
   const SnapshotSet::Snapshot* snapshot = snapshots_.find_snapshot(transfer.snapshot_id());
   const auto offers = offers_.find(transfer.snapshot_id());
+  const auto pending =
+      std::make_shared<PendingPage>(PendingPage{.transfer = transfer, .cursor = request.cursor()});
+  Comparison* comparison = find_comparison(*pending);
+  if (comparison != nullptr) comparison->request_time = node_.runtime.now();
   // The receiver repeats the request.
   if (snapshot == nullptr || offers == offers_.end() || request.index() < snapshot->capture_index ||
       replica_.get_applied().index < request.index() || !replica_.is_base_usable() ||
@@ -132,9 +175,55 @@ void SnapshotSender::handle_request(const wire::SnapshotTransfer& transfer) {
       node_.in_flight.contains(make_page_id(node_.map, transfer)) ||
       !offers->second.active_calls.insert(request.call_id()).second)
     return;
-  const auto pending =
-      std::make_shared<PendingPage>(PendingPage{.transfer = transfer, .cursor = request.cursor()});
-  request.cursor().first_index() == 0 ? list_changed_keys(pending, *snapshot) : list_logged_keys(pending);
+  if (comparison == nullptr && request.cursor().comparison_index() != 0) return start_comparison(*pending);
+  if (request.cursor().first_index() != 0) return list_logged_keys(pending);
+  comparison == nullptr ? list_changed_keys(pending, *snapshot) : compare_records(pending, *snapshot);
+}
+
+SnapshotSender::Comparison* SnapshotSender::find_comparison(const PendingPage& pending) {
+  const auto offers = offers_.find(pending.transfer.snapshot_id());
+  if (offers == offers_.end()) return nullptr;
+  const auto found = offers->second.comparisons.find(pending.transfer.source_disk());
+  const bool is_current = found != offers->second.comparisons.end() &&
+                          found->second.index == pending.cursor.comparison_index() &&
+                          found->second.receiver_index == pending.transfer.request().index();
+  return is_current ? &found->second : nullptr;
+}
+
+// The entries come first, because the log may be trimmed while the records are compared.
+void SnapshotSender::start_comparison(PendingPage& pending) {
+  TWINSTORE_PROBE("snapshot.log_is_trimmed");
+  if (snapshots_.find_snapshot(pending.transfer.snapshot_id()) == nullptr) return;
+  const LogIndex index = replica_.get_applied().index;
+  const LogIndex receiver_index = pending.transfer.request().index();
+  offers_[pending.transfer.snapshot_id()].comparisons[pending.transfer.source_disk()] = {
+      index, receiver_index,
+      std::make_unique<RecordSnapshot>(replica_.get_cells(), kFirstOutcomeKey, kEndRecordKey),
+      node_.runtime.now()};
+  wire::SnapshotTransfer::Cursor& cursor = *pending.page.mutable_next_cursor();
+  cursor.set_comparison_index(index);
+  if (receiver_index < index) cursor.set_first_index(receiver_index + 1);
+  send_page(pending);
+}
+
+void SnapshotSender::compare_records(const PagePointer& pending, const SnapshotSet::Snapshot& snapshot) {
+  const wire::ScanRead read =
+      make_digest_list_read(pending->transfer.request().call_id(), pending->cursor.start_key(), kWorkClass);
+  const auto read_differences = [this, pending](const wire::ScanReadReply& earlier,
+                                                const wire::ScanReadReply& current) {
+    RecordSnapshot::KeyPage differing = list_differing_keys(earlier, current);
+    pending->keys = std::move(differing.keys);
+    if (differing.next_key) {
+      *pending->page.mutable_next_cursor() = pending->cursor;
+      pending->page.mutable_next_cursor()->set_start_key(*differing.next_key);
+    }
+    read_next_record(pending);
+  };
+  snapshot.records->read(node_.node, read, lifetime_.bind([=, this](wire::ScanReadReply earlier) {
+    Comparison* comparison = find_comparison(*pending);
+    if (comparison == nullptr) return start_comparison(*pending);
+    comparison->records->read(node_.node, read, std::bind_front(read_differences, std::move(earlier)));
+  }));
 }
 
 void SnapshotSender::list_changed_keys(const PagePointer& pending, const SnapshotSet::Snapshot& snapshot) {
@@ -153,10 +242,16 @@ void SnapshotSender::list_changed_keys(const PagePointer& pending, const Snapsho
 }
 
 void SnapshotSender::list_logged_keys(const PagePointer& pending) {
-  auto list_keys = [this, pending](const std::vector<LogEntry>& entries) {
+  const wire::SnapshotTransfer::Cursor& cursor = pending->cursor;
+  const LogIndex comparison_index = cursor.comparison_index();
+  const LogIndex end_index = comparison_index != 0 ? comparison_index : pending->transfer.request().index();
+  auto list_keys = [this, pending, comparison_index, end_index](const std::vector<LogEntry>& entries) {
+    if (entries.empty() && comparison_index == 0) return start_comparison(*pending);
     if (entries.empty()) {
-      TWINSTORE_PROBE("snapshot.log_is_trimmed");
-      offers_[pending->transfer.snapshot_id()].is_trimmed = true;
+      // Without offers, the receiver abandons its capture, and later makes a new one.
+      Offers& offers = offers_[pending->transfer.snapshot_id()];
+      offers.next_time = node_.runtime.now() + kSnapshotOfferTimeout + kOfferInterval;
+      offers.active_calls.erase(pending->transfer.request().call_id());
       return;
     }
     // `start_key` applies only to the entries for which it was chosen.
@@ -164,15 +259,14 @@ void SnapshotSender::list_logged_keys(const PagePointer& pending) {
     if (last_index != pending->cursor.last_index()) pending->cursor.clear_start_key();
     pending->cursor.set_last_index(last_index);
     pending->keys = list_written_keys(entries, pending->cursor.start_key());
-    if (last_index < pending->transfer.request().index())
-      pending->page.mutable_next_cursor()->set_first_index(last_index + 1);
+    if (last_index < end_index) pending->page.mutable_next_cursor()->set_first_index(last_index + 1);
+    if (comparison_index != 0) pending->page.mutable_next_cursor()->set_comparison_index(comparison_index);
     read_next_record(pending);
   };
-  const wire::SnapshotTransfer::Cursor& cursor = pending->cursor;
   const std::optional<LogRun> run =
       clip_run(replica_.get_lineage(),
                {get_epoch_at(replica_.get_lineage(), cursor.first_index()), cursor.first_index(),
-                cursor.last_index() != 0 ? cursor.last_index() : pending->transfer.request().index()});
+                cursor.last_index() != 0 ? cursor.last_index() : end_index});
   if (!run) return list_keys({});
   replica_.get_disk().store.read_log(replica_.get_volume(), *run, kPageBytes, kWorkClass,
                                      lifetime_.bind(std::move(list_keys)));
@@ -199,7 +293,7 @@ void SnapshotSender::read_next_record(const PagePointer& pending) {
   snapshot->records->read(node_.node, read, lifetime_.bind([this, pending, &key](wire::ScanReadReply reply) {
     // The receiver gets the snapshot from another copy, if at all.
     if (reply.status() != wire::ScanReadReply::STATUS_OK) {
-      offers_[pending->transfer.snapshot_id()].is_trimmed = true;
+      offers_[pending->transfer.snapshot_id()].has_failed = true;
       return;
     }
     v1::Record& record = *pending->page.add_records();

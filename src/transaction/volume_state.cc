@@ -122,6 +122,7 @@ std::optional<std::string> VolumeState::parse_epoch_command(std::string_view com
 void VolumeState::restore(const std::string& state) {
   const auto checkpoint = parse_stored<wire::VolumeCheckpoint>(state);
   snapshots_ = {};
+  owner_snapshots_ = {};
   max_timestamp_ = checkpoint.max_timestamp();
   min_later_timestamp_ =
       checkpoint.has_later_commit_offset() ? max_timestamp_ - checkpoint.later_commit_offset() : 0;

@@ -2,6 +2,7 @@
 
 #include "replication/state_machine.h"
 #include "transaction/applied_records.h"
+#include "transaction/snapshot/open_owner_snapshots.h"
 #include "transaction/snapshot/snapshot_set.h"
 #include "upgrade/transaction/format2_attempts.h"
 
@@ -51,6 +52,7 @@ class VolumeState final : public StateMachine {
 
   // Local to this copy, and not saved.
   [[nodiscard]] SnapshotSet& get_snapshots() { return snapshots_; }
+  [[nodiscard]] OpenOwnerSnapshots& get_owner_snapshots() { return owner_snapshots_; }
   [[nodiscard]] uint64_t get_applied_step_count() const { return applied_step_count_; }
   [[nodiscard]] uint64_t get_applied_purge_count() const { return applied_purge_count_; }
 
@@ -81,6 +83,7 @@ class VolumeState final : public StateMachine {
   Timestamp min_later_timestamp_ = 0;
   Timestamp max_earlier_timestamp_ = 0;
   SnapshotSet snapshots_;
+  OpenOwnerSnapshots owner_snapshots_;
   uint64_t applied_step_count_ = 0;
   uint64_t applied_purge_count_ = 0;
   Observer* observer_ = nullptr;

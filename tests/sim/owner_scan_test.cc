@@ -1,6 +1,7 @@
 // Counters' searches: scans that read an owner snapshot.
 #include <gmock/gmock.h>
 
+#include "common/page_token.h"
 #include "tests/sim/scenario_test.h"
 
 namespace twinstore::sim {
@@ -164,6 +165,70 @@ TEST_P(OwnerScanTest, PageHoldsAnAcknowledgedWriteWhoseDecisionIsDelayed) {
 
 INSTANTIATE_TEST_SUITE_P(Prefixes, OwnerScanTest, testing::Values("north/{tag}/", "north/name/"),
                          [](const auto& test) { return test.index == 0 ? "Tagged" : "Untagged"; });
+
+using ScanReadAheadTest = ScenarioTest;
+
+// A volume's share of a page is less than one record.
+TEST_F(ScanReadAheadTest, ReadsOfALongScanOfManyVolumesGrow) {
+  constexpr int kVolumeCount = 32;
+  constexpr int kRecordCount = 100 * kVolumeCount;
+  start_cluster(
+      {.copies_per_site = 1, .keyspaces = {{"north", kNorth, kVolumeCount}}, .scrub_interval = 2400h});
+  Client& client = get_cluster().add_client(kNorth, {1});
+  v1::CommitRequest commit;
+  commit.set_transaction_id("load");
+  for (int index = 0; index < kRecordCount; ++index)
+    add_put(commit, fmt::format("north/scan/{}", index), "text");
+  ASSERT_TRUE(is_committed(
+      get_scenario().wait_for_call<v1::CommitResponse>([&](auto done) { client.commit(commit, {}, done); })));
+  const auto read_count = count_messages([](const Message& message) { return message.has_scan_read(); });
+  v1::ScanRequest request;
+  request.set_prefix("north/scan/");
+  request.set_limit(20);
+  int record_count = 0;
+  do {
+    const auto page = get_scenario().wait_for_call<v1::ScanResponse>(
+        [&](auto done) { client.scan(request, {.priority = WorkClass::kBatch}, done); });
+    record_count += page.value().records_size();
+    request.set_page_token(page->next_page_token());
+  } while (!request.page_token().empty());
+  EXPECT_EQ(record_count, kRecordCount);
+  EXPECT_LE(*read_count, 6 * kVolumeCount);
+}
+
+using OwnerSnapshotMemoryTest = ScenarioTest;
+
+// Each first page finds nearly 1 MB of writes that the store does not have yet.
+TEST_F(OwnerSnapshotMemoryTest, ScansBeyondTheLimitContinueOnReplicatedSnapshots) {
+  start_cluster({.copies_per_site = 1, .scrub_interval = 2400h});
+  Client& client = get_cluster().add_client(kNorth);
+  const auto send_request = [&](const std::string& page_token) {
+    v1::ScanRequest request;
+    request.set_prefix("north/scan/");
+    request.set_limit(1);
+    request.set_page_token(page_token);
+    return get_scenario()
+        .wait_for_call<v1::ScanResponse>([&](auto done) { client.scan(request, {}, done); })
+        .value();
+  };
+  std::vector<std::string> tokens;
+  for (int round = 0; round < 100; ++round) {
+    v1::CommitRequest request;
+    request.set_transaction_id(std::to_string(round));
+    for (int index = 0; index < 45; ++index)
+      add_put(request, fmt::format("north/scan/{:02}", index), fmt::format("{:.<20000}", round));
+    ASSERT_TRUE(is_committed(get_scenario().wait_for_call<v1::CommitResponse>(
+        [&](auto done) { client.commit(request, {}, done); })));
+    tokens.push_back(send_request("").next_page_token());
+  }
+  const auto is_on_owner = [](const std::string& token) {
+    return parse_page_token(token).value().owner_instance() != 0;
+  };
+  EXPECT_TRUE(is_on_owner(tokens.front()));
+  EXPECT_LT(std::ranges::count_if(tokens, is_on_owner) * 45 * 20'000, 65 << 20);
+  for (size_t round = 0; round < tokens.size(); ++round)
+    EXPECT_EQ(send_request(tokens[round]).records(0).value().text(), fmt::format("{:.<20000}", round));
+}
 
 using SlowOwnerScanTest = ScenarioTest;
 

@@ -7,14 +7,17 @@ namespace {
 
 constexpr int kKeyCount = 900;
 
-// The parameter is the seed. The history checker does not know these records.
+// The parameter is the seed. From 5 on, the disks trim their logs at once. The history checker does not know
+// these records.
 class SnapshotTransferTest : public ScenarioTest, public testing::WithParamInterface<uint64_t> {
  protected:
   void SetUp() override {
     start_cluster({.seed = GetParam(),
                    .copies_per_site = static_cast<uint32_t>(1 + GetParam() % 2),
                    .keyspaces = {{"north", kNorth, 2}, {"south", kSouth, 1}, {"state", std::nullopt, 1}},
-                   .disk = {.short_read_probability = 0.3}});
+                   .disk = {.trim_probability = GetParam() >= 5 ? 1.0 : 0.0,
+                            .full_trim_probability = 1,
+                            .short_read_probability = 0.3}});
     client_ = &get_cluster().add_client(kNorth);
     write_records(3);
     // The snapshot opens among writes.
@@ -166,7 +169,7 @@ TEST_F(SnapshotOfferTest, LeasesOfAFailoverDoNotGrowWithTheVolumes) {
   EXPECT_TRUE(read_page());
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotTransferTest, testing::Range<uint64_t>(1, 5));
+INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotTransferTest, testing::Range<uint64_t>(1, 9));
 
 }  // namespace
 }  // namespace twinstore::sim

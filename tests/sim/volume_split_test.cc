@@ -8,6 +8,7 @@
 #include "sim/loss_operator.h"
 #include "tests/sim/commit_log_test.h"
 #include "tests/sim/feed_checker.h"
+#include "transaction/snapshot/snapshot_leases.h"
 
 namespace twinstore::sim {
 namespace {
@@ -322,6 +323,103 @@ TEST_F(VolumeSplitTest, S5_SnapshotOutlastsSplitsPurgesAndRestarts) {
     ASSERT_TRUE(read_page(unfinished));
   }
   EXPECT_EQ(scan_records(request).value(), snapshot);
+}
+
+// The scans are a counter's, with small pages, so only the owner has their snapshots.
+TEST_F(VolumeSplitTest, OwnerSnapshotOutlastsSplitsAndTheMovesAfterThem) {
+  write_records("old");
+  const Records snapshot = records_;
+  v1::ScanRequest request = make_scan();
+  request.set_limit(1);
+  const auto step_count = count_messages([](const Message& message) { return message.has_snapshot_step(); });
+  Records records;
+  const auto read_next_page = [&] {
+    const Result<v1::ScanResponse> page = read_page(request);
+    ASSERT_TRUE(page) << page.error().message;
+    records.emplace(page->records(0).key(), page->records(0).value().text());
+    request.set_page_token(page->next_page_token());
+  };
+  read_next_page();
+  ASSERT_EQ(*step_count, 0);
+  write_records("new");
+  ASSERT_TRUE(request_split(8));
+  // The coordinator drops what it has read ahead after 10 s.
+  for (int count = 0; count < 10; ++count) {
+    run_for(11s);
+    ASSERT_NO_FATAL_FAILURE(read_next_page());
+  }
+  records.merge(scan_records(request).value());
+  EXPECT_EQ(records, snapshot);
+}
+
+TEST_F(VolumeSplitTest, OwnerSnapshotOutlastsTheMoveOfItsCopy) {
+  write_records("old");
+  const Records snapshot = records_;
+  const v1::ScanResponse first_page = read_page(make_scan()).value();
+  write_records("new");
+  const DiskId owner = get_owner();
+  v1::SetDrainingRequest drain;
+  drain.set_node(get_map().get_node(owner).name());
+  drain.set_is_draining(true);
+  ASSERT_TRUE(get_scenario().wait_for_call<v1::ChangeResponse>(
+      [&](auto done) { get_client().call_admin<v1::ChangeResponse>("SetDraining", drain, {}, done); }));
+  ASSERT_TRUE(wait_until([&] { return !get_copy_disks(get_volume()).contains(owner); }));
+  run_for(5s);
+  Records records = scan_records(make_scan(first_page.next_page_token())).value();
+  for (const v1::Record& record : first_page.records()) records.emplace(record.key(), record.value().text());
+  EXPECT_EQ(records, snapshot);
+  run_for(kSnapshotLease);
+  EXPECT_EQ(get_cluster().get_disk(owner).get_visible_cells().find_volume(1), nullptr);
+}
+
+// The parameter is the time that a disk needs to write cells, and so to fork.
+class ScannedSplitTest : public VolumeSplitTest, public testing::WithParamInterface<Duration> {
+ protected:
+  void SetUp() override {
+    start_cluster({.copies_per_site = 1,
+                   .keyspaces = {{"north", kNorth, 3}, {"south", kSouth, 1}, {"state", std::nullopt, 1}},
+                   .scrub_interval = 24h,
+                   .disk = {.write_latency = GetParam()}});
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(ForkDurations, ScannedSplitTest, testing::Values<Duration>(1ms, 100ms, 200ms));
+
+TEST_P(ScannedSplitTest, NoFirstPageFails) {
+  constexpr size_t kVolumeCount = 48;
+  write_records("old");
+  ASSERT_TRUE(request_split(kVolumeCount));
+  Client& client = get_cluster().add_client(kSouth, {4}, {.route_to_owners = false, .max_retry_tokens = 0});
+  v1::ScanRequest request = make_scan();
+  request.set_limit(kKeyCount);
+  while (count_volumes() < kVolumeCount) {
+    // The timeout covers one fork and two attempts, on the slowest disks too.
+    const auto page = get_scenario().wait_for_call<v1::ScanResponse>(
+        [&](auto done) { client.scan(request, {.timeout = 5s}, done); });
+    ASSERT_TRUE(page) << page.error().message;
+    ASSERT_EQ(page->records_size(), kKeyCount);
+  }
+}
+
+// Its first page takes longer than the interval between splits.
+TEST_F(SlowPurgeTest, SplitDuringTheFirstPageKeepsTheSnapshot) {
+  write_records("old");
+  const auto pin_count = count_messages([](const Message& message) {
+    return message.has_snapshot_step() && message.snapshot_step().timestamp() == 0 &&
+           message.snapshot_step().priority() == static_cast<uint32_t>(WorkClass::kBatch);
+  });
+  v1::ScanRequest request = make_scan();
+  request.set_outcome_keyspace("north");
+  request.clear_prefix();
+  std::optional<Result<v1::ScanResponse>> page;
+  get_client().scan(request, {.priority = WorkClass::kBatch, .timeout = 20s},
+                    [&](Result<v1::ScanResponse> result) { page = std::move(result); });
+  run_for(100ms);
+  ASSERT_TRUE(start_split());
+  ASSERT_FALSE(page);
+  ASSERT_TRUE(wait_until([&] { return page.has_value(); }));
+  EXPECT_EQ(page->value().records_size(), 1);
+  EXPECT_EQ(*pin_count, 1);
 }
 
 TEST_F(VolumeSplitTest, S6_PartitionsKeepTheirKeys) {

@@ -1,41 +1,38 @@
 #pragma once
 
-#include <array>
 #include <map>
-#include <set>
 
 #include "transaction/hybrid_clock.h"
 #include "transaction/lock_table.h"
 #include "transaction/record_view.h"
-#include "transaction/snapshot/snapshot_set.h"
+#include "transaction/snapshot/open_owner_snapshots.h"
 
 namespace twinstore {
 
-// Snapshots of key ranges that only the serving owner has. Nothing is logged, and no write waits for them.
-// They are lost with the owner, and a new one evicts an idle one when there are too many.
+// Opens snapshots of key ranges on the serving owner alone. Nothing is logged, and no write waits for them.
 //
 // A pin waits for the range's current writers, and then captures its records. A close at T raises the clock
 // above T and waits again. The snapshot is the captured records plus the later commits up to T.
 class OwnerSnapshotSet {
  public:
-  // It is dropped if the snapshot is, or if the step is repeated before it has finished.
-  using StepCallback = std::function<void(uint64_t)>;
+  // Each is dropped if the snapshot is, or if the step is repeated before it has finished.
+  using PinCallback = std::function<void(Timestamp)>;
+  using OpenCallback = std::function<void(OpenOwnerSnapshots::Snapshot)>;
 
   OwnerSnapshotSet(Runtime& runtime, HybridClock& clock, const LockTable& locks, const RecordView& records)
       : runtime_(runtime), clock_(clock), locks_(locks), records_(records) {}
 
   // `done` receives the lowest timestamp at which the snapshot may be closed.
-  void pin(SnapshotId id, const std::string& start_key, const std::string& end_key, StepCallback done);
-  // `done` receives the snapshot's instance, which is `timestamp`, or 0 if the snapshot is lost.
-  void close(SnapshotId id, Timestamp timestamp, StepCallback done);
-  // Pins and closes a snapshot of this volume alone. `done` receives its instance.
-  void open(SnapshotId id, const std::string& start_key, const std::string& end_key, StepCallback done);
-  // close() finishes only once `condition` accepts the snapshot's timestamp. advance() asks it again.
+  void pin(SnapshotId id, const std::string& start_key, const std::string& end_key, PinCallback done);
+  // The snapshot's instance is `timestamp`. Returns false, and drops `done`, if the pin is lost.
+  bool try_close(SnapshotId id, Timestamp timestamp, OpenCallback done);
+  // Pins and closes a snapshot of this volume alone.
+  void open(SnapshotId id, const std::string& start_key, const std::string& end_key, OpenCallback done);
+  // try_close() finishes only once `condition` accepts the snapshot's timestamp. advance() asks it again.
   void set_close_condition(std::function<bool(Timestamp)> condition) { may_close_ = std::move(condition); }
-  void set_lease(SnapshotId id, Duration duration);
-  // Null unless the snapshot is open.
-  [[nodiscard]] RecordSnapshot* find_records(SnapshotId id, uint64_t instance);
-  // Whether the snapshot exists, or the disk's backlog of this volume's reads allows another.
+  // Drops a snapshot that is not open yet.
+  void cancel_snapshot(SnapshotId id) { snapshots_.erase(id); }
+  // Whether the snapshot is opening, or the disk's backlog of this volume's reads allows another.
   [[nodiscard]] bool can_open(SnapshotId id, bool is_background) const;
   // A read counts toward that backlog while its token exists, even after its snapshot is released.
   [[nodiscard]] std::shared_ptr<const void> make_read_token() const {
@@ -55,10 +52,7 @@ class OwnerSnapshotSet {
   void tick();
 
  private:
-  enum class Stage : uint8_t { kPinning, kPinned, kClosing, kOpen };
-  // An open snapshot is continued once a second page has been read.
-  enum class Group : uint8_t { kOpening, kFirstPage, kContinued };
-  using ExpiryIndex = std::set<std::pair<Time, SnapshotId>>;
+  enum class Stage : uint8_t { kPinning, kPinned, kClosing };
 
   struct Snapshot {
     SnapshotId id = 0;
@@ -67,29 +61,24 @@ class OwnerSnapshotSet {
     bool closes_itself = false;
     Stage stage = Stage::kPinning;
     HolderWatch writers;
-    StepCallback done;
+    PinCallback on_pinned;
+    OpenCallback on_open;
     std::unique_ptr<RecordSnapshot> records;
     // The pin's until the close.
     Timestamp timestamp = 0;
-    uint64_t instance = 0;
     // The mutations that became visible between the pin and the close, if any of them is in the range.
     std::vector<std::pair<std::shared_ptr<const std::string>, Timestamp>> commits;
     Time expiry{};
-    Group group = Group::kOpening;
 
     [[nodiscard]] bool is_in_range(const RecordOperation& mutation) const {
       return start_key <= mutation.key && mutation.key < end_key;
     }
-    [[nodiscard]] bool is_idle() const { return !records || !records->has_active_reads(); }
     void apply_commit(const RecordOperationList& mutations, Timestamp commit_timestamp) const;
   };
 
   Snapshot& add_snapshot(SnapshotId id, const std::string& start_key, const std::string& end_key);
-  void evict_snapshots(bool is_continued, size_t kept_count);
-  void remove_snapshot(SnapshotId id);
-  void set_expiry(Snapshot& snapshot, Group group, Duration duration);
-  ExpiryIndex& get_index(Group group) { return expiry_indexes_.at(static_cast<size_t>(group)); }
   void start_close(Snapshot& snapshot, Timestamp timestamp);
+  // It removes a snapshot that opens.
   void advance_snapshot(Snapshot& snapshot);
 
   Runtime& runtime_;
@@ -97,12 +86,12 @@ class OwnerSnapshotSet {
   const LockTable& locks_;
   const RecordView& records_;
   std::function<bool(Timestamp)> may_close_ = [](Timestamp) { return true; };
+  // Those that are not open yet.
   std::map<SnapshotId, Snapshot> snapshots_;
   Timestamp max_commit_timestamp_ = 0;
   // Each read token holds one reference.
   const std::shared_ptr<bool> read_counter_ = std::make_shared<bool>();
-  // By group.
-  std::array<ExpiryIndex, 3> expiry_indexes_;
+  Lifetime lifetime_;
 };
 
 }  // namespace twinstore

@@ -91,6 +91,13 @@ void RecordSnapshot::apply_mutation(const RecordOperation& mutation, Timestamp c
   change.add_version = std::max(change.add_version, commit_timestamp);
 }
 
+size_t RecordSnapshot::count_copied_bytes() const {
+  size_t bytes = 0;
+  for (const auto& [key, change] : changes_)
+    bytes += sizeof(change) + key.size() + (change.cell && *change.cell ? (*change.cell)->size() : 0);
+  return bytes;
+}
+
 void RecordSnapshot::store_records(VolumeId scratch_volume,
                                    const google::protobuf::RepeatedPtrField<v1::Record>& records, Task done) {
   if (records.empty()) return done();
@@ -234,7 +241,12 @@ wire::ScanReadReply RecordSnapshot::merge_page(const wire::ScanRead& read, CellP
     const size_t record_bytes = record.ByteSizeLong();
     bytes += record_bytes;
     if (read.is_digest()) {
-      reply.set_digest(reply.digest() + hash_record(record));
+      const uint64_t digest = hash_record(record);
+      reply.set_digest(reply.digest() + digest);
+      if (read.lists_record_digests()) {
+        reply.add_records()->set_key(key);
+        reply.add_record_digests(digest);
+      }
       reply.set_digested_bytes(bytes);
       if (!contains_cell(read.checked_share(), record.key())) reply.set_has_foreign_record(true);
       continue;

@@ -43,6 +43,8 @@ class RecordSnapshot {
     return active_calls_.contains({sender, read.call_id()});
   }
   [[nodiscard]] bool has_active_reads() const { return !active_calls_.empty(); }
+  // The size of the keys and cells that it holds in memory.
+  [[nodiscard]] size_t count_copied_bytes() const;
 
  private:
   struct Change {

@@ -40,6 +40,9 @@ class SnapshotSet {
     // 0 in a copy that has received the snapshot from another.
     uint32_t office_hash = 0;
     SnapshotUse use = SnapshotUse::kActive;
+
+    // Whether it came from another copy.
+    [[nodiscard]] bool is_received() const { return first_later_index != capture_index; }
   };
   // Null if this copy does not have it.
   [[nodiscard]] const Snapshot* find_snapshot(SnapshotId id) const;
