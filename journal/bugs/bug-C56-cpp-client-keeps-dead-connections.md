@@ -12,6 +12,14 @@ Model-written. Found by a model that tested the clients.
 
 **Cost.** New handshakes after a network outage of a second or more.
 
-**Expected failure.** `DeadConnectionTest.FirstRequestIsExpectedToTimeOut`.
+**What remained.** The first call still timed out, in all four clients, because its hedges took other dead connections.
 
 **Rejected without a trial.** Failing a request after two unanswered packets would leave the first call time for a resend. But a link that an upload saturates causes the same retransmissions, and a new handshake there takes longer than the delayed response. The HTTP client cannot resend by itself, because a missing acknowledgement does not prove that an admin call did not arrive.
+
+**Second fix, in C++.** A request of which nothing is acknowledged after two retransmissions starts a dial. If that handshake ends first, the link works and the old connection is dead, so the attempt fails and the call resends it. That answers the objection above. By its timers, detection takes 0.6 to 1.6 s.
+
+**In the other three,** which cannot see retransmissions: if the nodes of two attempts in flight have answered their probes, the third attempt first closes the connections that were idle throughout the call. It starts after about 0.9 s, and costs a retry token as before. A failover from silent nodes still uses idle connections.
+
+**Tests.** `NewConnectionProvesAnUnacknowledgedOneDead`, and the conformance test `test_first_call_after_a_firewall_loses_its_state_succeeds`. It fails for the former C++ and Java clients, and for TypeScript's new pool without the rule. The former Python and TypeScript clients pass it, because they discard the connections that its set-up opens.
+
+**Cost.** After an outage of the network of about a second, C++ may report an admin change as unknown that would have got its reply. A call with a timeout under 1 to 2 s still fails once, and so can one without a retry token.

@@ -21,7 +21,7 @@ Gone are the return to the home site after 5 s, the cap of the hedge delay at ha
 Nine rules remain, and six differences. The code did not shrink: each client gained the throttle and an interface to its clock and network.
 
 TypeScript now uses `node:https` instead of Connect's transport, which cannot hold a request back until its connection is ready. That gate is what makes "nothing was applied" exact.
-Java uses `HttpClient.send` on a thread per attempt, because `sendAsync` completes on the common pool, which the callers in a parallel stream block.
+Java used `HttpClient.send` on a thread per attempt, because `sendAsync` completes on the common pool, which the callers in a parallel stream block. [Connection pools](client-connection-pools.md) has the later changes to dials, dead connections and uploads.
 
 ## Failover, old against new
 

@@ -20,8 +20,8 @@ Model-written. "Script" means one that failed on the programs of 79dd4b22 and pa
 | C26 | [Fixed](../bugs/bug-C26-partial-line.md) for lines that a pipe can hold; impossible beyond | `test_one_signal_ends_changes_whose_consumer_has_stopped` |
 | C15 | Impossible in this library, by reasoning. The child inherits a lock of OpenSSL whose holder is another library's thread, and does not exist there. OpenSSL has no call that resets it, and the client cannot make that thread take its fork lock. | None |
 | CH3, the command's own access | [Fixed](../bugs/bug-CH3-one-node-stalls-backup-or-restore.md) | `test_backup_commands_leave_a_hung_directory` |
-| U10 | [Fixed](../bugs/bug-U10-hedges-saturate-office-link.md) for one slow upload of TypeScript or Python. Open for Java, and for a link that many uploads share. | The former script of TypeScript passes; `java_hedges_slow_upload` shows the bug |
-| C56 | [Open](../bugs/bug-C56-cpp-client-keeps-dead-connections.md); not attempted again | `FirstRequestIsExpectedToTimeOut` |
+| U10 | [Fixed](../bugs/bug-U10-hedges-saturate-office-link.md) for one slow upload of any client. Open for a link that many uploads share. | `test_slow_upload_that_a_relay_has_buffered_is_sent_once` |
+| C56 | [Fixed](../bugs/bug-C56-cpp-client-keeps-dead-connections.md) | `test_first_call_after_a_firewall_loses_its_state_succeeds` |
 
 ## Leads
 
@@ -32,10 +32,10 @@ Model-written. "Script" means one that failed on the programs of 79dd4b22 and pa
 | A forged page token releases another snapshot; `undoVersion` takes a reserved id | [Refuted; fixed earlier](../bugs/bug-SE1-fields-outside-token-scope.md) | `TokenScopeTest` |
 | `AuditTransfer` displaces others' events | Refuted for decisions and administrative actions, which have their own bounds. True for other transfers' events, which is part of K18. | By reading: `trim_events` |
 | Java's parallel adds; TypeScript's unawaited read | [Fixed earlier](../bugs/bug-WA4-cancelled-function-runs-again.md) | Its tests |
-| Java computes its timeout before the handshake | True, and no wrong answer. The node may work longer than the client waits, whose outcome is unknown in any case. | By reading |
+| Java computes its timeout before the handshake | True, and no wrong answer. [Its new transport](../decisions/client-connection-pools.md) computes it once it has a connection. | By reading |
 | `--rejects` ignores its own extension | [Fixed](../bugs/bug-OT4-three-small-promises.md) | `test_rejects_file_has_the_format_of_its_own_name` |
 | A prefix without a slash that names no keyspace gives an empty scan | Refuted. Such a prefix selects every keyspace that starts with it, and no key has it. | By reading |
-| The HAProxy example keeps the sessions of a node that is down | No change. In HTTP mode it selects a node for each request. Only requests in progress stay, and ending those would make a draining node's commits unknown. | By reading |
+| The HAProxy example keeps the sessions of a node that is down | No change. In HTTP mode it selects a node for each request. Only requests in progress stay, and ending those would make a draining node's commits unknown. | In a trial, a request to a paused node still waited after 45 s, and `on-marked-down shutdown-sessions` ended it. But a suspended node fails both health paths too. |
 | A second restore that compares while the first finishes | [Fixed earlier](../bugs/bug-LD3-rerun-deletes-writes.md) | `InterruptedBackupCommandTest` |
 | The spare catalog's configuration, and its failed write | [Fixed earlier](../bugs/bug-WA7-verify-skips-spare-catalog.md) | `SpareCatalogHasTheLatestConfiguration` |
 | `*.tmp` files, `ExpiredToken`, `RequestTimeTooSkewed` | [Settled earlier](../bugs/bug-CH3-one-node-stalls-backup-or-restore.md#related-leads) | Its tests |
@@ -48,7 +48,7 @@ Model-written. "Script" means one that failed on the programs of 79dd4b22 and pa
 |---|---|---|
 | LD3, two first runs | [Fixed](../bugs/bug-LD3-rerun-deletes-writes.md) | `concurrent_first_runs_close_job`; `OnlyAJobWithOneRunIsClosed` |
 | K9, an emptied keyspace | [Fixed](../bugs/bug-K9-outcome-key-without-keyspace.md) | `restore_omits_emptied_keyspace` |
-| C89 | [Fixed](../bugs/bug-C89-typescript-handshake-storm.md) | The tester's script: 4,801 of 4,801 commit after the site's loss |
+| OT16 | [Fixed](../bugs/bug-OT16-client-handshake-storm.md) | The tester's script: 4,801 of 4,801 commit after the site's loss |
 | CH8 | [Fixed](../bugs/bug-CH8-large-commits-block-restore.md) | `large_commits_block_restore` |
 | An interrupted `import --rejects FILE` advised a rerun that is refused | The advice now says to delete the file first. | `test_import_names_and_saves_every_skipped_row` |
 | WA30 | [Open](../bugs/bug-WA30-full-disk-restore-confirms-deleted-write.md); no fix was built | `abandoned_restore_confirms_deleted_write` |

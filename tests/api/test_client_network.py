@@ -1,13 +1,12 @@
 """The Python client's connections: forks, name lookups, several addresses and a slow link."""
 
 import contextlib
-import ctypes
 import dataclasses
 import itertools
 import os
+import queue
 import socket
 import ssl
-import struct
 import threading
 import time
 import unittest
@@ -17,17 +16,29 @@ from unittest import mock
 from urllib.parse import urlsplit
 
 from client_patches import delay_resends, rank_urls_in_order
+from lab_fixture import wait_until
 from lab_test_case import LabTestCase
+from packet_filter import drop_incoming_packets
 from twinstore import Client, ClientConfig, Put, TwinstoreError, connection_pool
+from twinstore.origin import MAX_DIAL_COUNT, Origin
 from twinstore.transport import Request
 
-SO_ATTACH_FILTER = 26
-BPF_RET = 6
 
-
-def drop_incoming_packets(target: socket.socket) -> None:
-    instruction = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RET, 0, 0, 0))
-    target.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(instruction)))
+class OriginTest(unittest.TestCase):
+    def test_newest_waiter_gets_a_connection_and_the_oldest_an_error(self) -> None:
+        dial_results = queue.SimpleQueue()
+        origin = Origin(lambda: dial_results.get()(), 0)
+        with ThreadPoolExecutor(10) as executor:
+            futures = []
+            for _ in range(10):
+                futures.append(executor.submit(origin.take_connection, time.monotonic() + 60))
+                wait_until(lambda: len(origin._waiters) == len(futures), "the request waits", interval_s=0.01)
+            self.assertEqual(origin._dial_count, MAX_DIAL_COUNT)
+            dial_results.put(mock.Mock(side_effect=ConnectionRefusedError))
+            self.assertIsInstance(futures.pop(0).exception(60), ConnectionRefusedError)
+            for future in reversed(futures):
+                dial_results.put(dial := mock.Mock())
+                self.assertIs(future.result(60), dial.return_value)
 
 
 class ClientNetworkTest(LabTestCase):
@@ -149,13 +160,13 @@ class ClientNetworkTest(LabTestCase):
         self.addCleanup(pool.close)
         urls = [self.config.sites[site][0] for site in ("north", "south")]
         deadline = time.monotonic() + 30
-        connections = [(url, pool._take_connection(url, deadline)) for url in urls * 2]
+        connections = [(url, pool._get_origin(url).take_connection(deadline)) for url in urls * 2]
         for url, connection in connections:
-            # This reads the session tickets, which would make the idle connection readable.
+            # This reads the session tickets, which the node would otherwise retransmit.
             connection.request("GET", "/healthz")
             connection.getresponse().read()
             drop_incoming_packets(connection.sock)
-            pool._release_connection(url, connection)
+            pool._get_origin(url).release_connection(connection)
         headers = {"Authorization": f"Bearer {self.config.token}", "Content-Type": "application/json"}
         arguments = ("/twinstore.v1.RecordService/GetRoutes", headers, b"{}")
         with self.assertRaises(OSError):

@@ -247,6 +247,9 @@ class Call:
         def record_progress() -> None:
             attempt.progress_time = self._shared.transport.read_clock()
 
+        # If two live nodes do not reply, a firewall may be dropping the packets of all old connections.
+        if sum(other.node.reply_time > other.start_time for other in self._in_flight) > 1:
+            self._shared.transport.close_idle_connections(self._start_time)
         self._in_flight.append(attempt)
         attempt.throttle.record_start()
         on_result = partial(self._handle_result, attempt)

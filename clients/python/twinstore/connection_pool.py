@@ -3,22 +3,22 @@
 import contextlib
 import http.client
 import math
-import select
-import threading
+import ssl
 import time
-from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
-from dataclasses import dataclass, field
+from functools import partial
 from typing import cast
 from urllib.parse import urlsplit
 
 from .dialer import DIALER, Host
+from .origin import Origin
 from .process_local import ProcessLocal
 from .tls_socket import TlsSocket, create_context, start_tls
 from .transport import Request, Response
 from .worker_pool import WORKER_POOL
 
 MAX_IDLE_CONNECTIONS_PER_NODE = 16
+DIAL_TIMEOUT_SECONDS = 5
 # A shorter timeout is no evidence of a dead connection.
 MIN_SILENCE_SECONDS = 0.1
 # A smaller body is one TLS record, which arrives as a whole.
@@ -32,13 +32,12 @@ def parse_host(url: str) -> Host:
     return parts.hostname or "", parts.port or http.client.HTTPS_PORT
 
 
-@dataclass
-class IdleConnections:
-    lock: threading.Lock = field(default_factory=threading.Lock)
-    # Each connection with the time of its release, oldest first.
-    by_url: dict[str, list[tuple[http.client.HTTPSConnection, float]]] = field(
-        default_factory=lambda: defaultdict(list)
-    )
+def dial_host(host: Host, listed_hosts: list[Host], context: ssl.SSLContext) -> http.client.HTTPSConnection:
+    deadline = time.monotonic() + DIAL_TIMEOUT_SECONDS
+    DIALER.prefetch_hosts(other for other in listed_hosts if other != host)
+    connection = http.client.HTTPSConnection(*host, context=context)
+    connection.sock = start_tls(context, DIALER.connect_host(host, deadline), host[0], deadline)
+    return connection
 
 
 class ConnectionPool:
@@ -47,21 +46,31 @@ class ConnectionPool:
     def __init__(self, ca_file: str, crl_file: str, urls: Iterable[str] = ()) -> None:
         self._context = create_context(ca_file, crl_file)
         self._hosts = [parse_host(url) for url in urls]
-        self._idle = ProcessLocal(IdleConnections)
+        self._origins = ProcessLocal(dict[str, Origin])
         self._is_closed = False
         DIALER.prefetch_hosts(self._hosts, PREFETCH_TIMEOUT_SECONDS)
 
     def close(self) -> None:
         self._is_closed = True
-        self._close_idle_connections(math.inf)
+        for origin in self._list_origins():
+            origin.max_idle_count = 0
+        self.close_idle_connections(math.inf)
 
-    def _close_idle_connections(self, released_before: float, url: str | None = None) -> None:
-        """Without `url`, it covers every node."""
-        idle = self._idle.get_value()
-        with idle.lock:
-            for connections in [idle.by_url[url]] if url else idle.by_url.values():
-                while connections and connections[0][1] < released_before:
-                    connections.pop(0)[0].close()
+    def close_idle_connections(self, released_before: float) -> None:
+        for origin in self._list_origins():
+            origin.close_idle_connections(released_before)
+
+    def _list_origins(self) -> list[Origin]:
+        return list(self._origins.get_value().values())
+
+    def _get_origin(self, url: str) -> Origin:
+        origins = self._origins.get_value()
+        if url not in origins:
+            max_idle_count = 0 if self._is_closed else MAX_IDLE_CONNECTIONS_PER_NODE
+            origins.setdefault(
+                url, Origin(partial(dial_host, parse_host(url), self._hosts, self._context), max_idle_count)
+            )
+        return origins[url]
 
     def read_clock(self) -> float:
         return time.monotonic()
@@ -93,10 +102,10 @@ class ConnectionPool:
             request.on_result(OSError(str(error)))
 
     def send_request(self, request: Request) -> Response:
-        url = request.url
-        connection = self._take_connection(url, request.deadline)
+        origin = self._get_origin(request.url)
+        connection = origin.take_connection(request.deadline)
         if not request.may_send():
-            self._release_connection(url, connection)
+            origin.release_connection(connection)
             raise TimeoutError("the connection came too late")
         start_time = time.monotonic()
         headers = {**request.headers, "Connect-Timeout-Ms": str(max(int(1000 * (request.deadline - start_time)), 1))}
@@ -114,36 +123,11 @@ class ConnectionPool:
             # A node that lost power resets each old connection only when it is used. A firewall that lost its state
             # drops the packets of old connections to every node. `ssl` can report the kernel's timeout as an EOF.
             if time.monotonic() - start_time >= MIN_SILENCE_SECONDS:
-                self._close_idle_connections(start_time)
+                self.close_idle_connections(start_time)
             elif not isinstance(error, TimeoutError):
-                self._close_idle_connections(start_time, url)
+                origin.close_idle_connections(start_time)
             raise
         # An idle connection must not keep the call, and so its request and reply, alive.
         tls_socket.on_progress = lambda: None
-        self._release_connection(url, connection)
+        origin.release_connection(connection)
         return Response(response.status, {name.lower(): value for name, value in response.getheaders()}, body)
-
-    def _take_connection(self, url: str, deadline: float) -> http.client.HTTPSConnection:
-        idle = self._idle.get_value()
-        with idle.lock:
-            while idle.by_url[url]:
-                connection, _ = idle.by_url[url].pop()
-                # An idle connection is readable only if the node has closed it.
-                poller = select.poll()
-                poller.register(connection.sock, select.POLLIN)
-                if not poller.poll(0):
-                    return connection
-                connection.close()
-        host = parse_host(url)
-        DIALER.prefetch_hosts(other for other in self._hosts if other != host)
-        connection = http.client.HTTPSConnection(*host, context=self._context)
-        connection.sock = start_tls(self._context, DIALER.connect_host(host, deadline), host[0], deadline)
-        return connection
-
-    def _release_connection(self, url: str, connection: http.client.HTTPSConnection) -> None:
-        idle = self._idle.get_value()
-        with idle.lock:
-            if connection.sock and not self._is_closed and len(idle.by_url[url]) < MAX_IDLE_CONNECTIONS_PER_NODE:
-                idle.by_url[url].append((connection, time.monotonic()))
-            else:
-                connection.close()

@@ -85,6 +85,18 @@ class TlsSocket(ssl.SSLSocket):
     def send(self, data: "ReadableBuffer", flags: int = 0) -> int:
         return self._run_operation(lambda: ssl.SSLSocket.send(self, data, flags))
 
+    def is_reusable(self) -> bool:
+        """Whether the server has neither closed this idle connection nor sent data on it."""
+        self.deadline = 0
+        if not wait_for_sockets([self], select.POLLIN, self.deadline):
+            return True
+        # A new connection receives its session tickets.
+        try:
+            self.read(1)
+        except OSError as error:
+            return isinstance(error, TimeoutError) and error.errno is None
+        return False
+
     def _run_operation(self, operation: Callable[[], Result]) -> Result:
         while True:
             try:

@@ -44,6 +44,8 @@ class Transport(Protocol):
     def start_probes(self, urls: Collection[str], deadline: float, on_answer: Callable[[str], None]) -> None:
         """Reports each URL behind which a process runs, without the cost of a TLS handshake."""
 
+    def close_idle_connections(self, released_before: float) -> None: ...
+
     def close(self) -> None: ...
 
 

@@ -236,6 +236,9 @@ export class Call {
   private sendAttempt(node: Node, now: number): number {
     const { path, headers, body } = this.request;
     const attempt: Attempt = { node, startTime: now, isSent: false, progressTime: -Infinity, probeTime: -Infinity };
+    // If two live nodes do not reply, a firewall may be dropping the packets of all old connections.
+    const liveCount = this.inFlight.filter((other) => other.node.replyTime > other.startTime).length;
+    if (liveCount > 1) this.shared.transport.closeConnectionsIdleSince?.(this.startTime);
     this.inFlight.push(attempt);
     this.shared.getThrottle(node, path).recordStart();
     this.shared.transport.startRequest({

@@ -8,7 +8,7 @@ import { urlToHttpOptions } from "node:url";
 import { lookUpAddresses } from "./address-cache.js";
 
 const MAX_DIAL_COUNT_PER_URL = 4;
-const MIN_DIAL_TIMEOUT_MS = 3000;
+const DIAL_TIMEOUT_MS = 5000;
 const MAX_IDLE_COUNT_PER_URL = 256;
 const KEEPALIVE_DELAY_MS = 1000;
 const HTTPS_PORT = 443;
@@ -19,7 +19,6 @@ export function getSocketOptions(url: string): { host: string; port: number; aut
 }
 
 export interface ConnectionWaiter {
-  deadline: number;
   /** Returns false if it has no use for the connection. */
   useConnection: (socket: TLSSocket) => boolean;
   onError: (error: Error) => void;
@@ -49,7 +48,8 @@ export class ConnectionPool {
   addWaiter(url: string, waiter: ConnectionWaiter): void {
     const origin = this.getOrigin(url);
     origin.waiters.push(waiter);
-    this.assignConnections(origin);
+    // A dial that an earlier request has left behind may be stuck.
+    this.assignConnections(origin, origin.dialCount + 1);
   }
 
   removeWaiter(url: string, waiter: ConnectionWaiter): void {
@@ -76,22 +76,22 @@ export class ConnectionPool {
   }
 
   /** The newest waiter goes first. In order of arrival, a backlog would send every request with too little time left. */
-  private assignConnections(origin: Origin): void {
+  private assignConnections(origin: Origin, minDialCount = 0): void {
     const { idle, waiters } = origin;
     for (let entry = idle.at(-1); entry && waiters.length > 0; entry = idle.at(-1)) {
       idle.pop();
       if (entry.socket.writable && !waiters.pop()?.useConnection(entry.socket)) idle.push(entry);
     }
-    while (origin.dialCount < Math.min(waiters.length, MAX_DIAL_COUNT_PER_URL)) this.startDial(origin, waiters[waiters.length - 1].deadline);
+    if (waiters.length === 0) return;
+    while (origin.dialCount < Math.min(Math.max(waiters.length, minDialCount), MAX_DIAL_COUNT_PER_URL)) this.startDial(origin);
   }
 
   /** A dial belongs to no request. If it fails, so does the oldest waiter. */
-  private startDial(origin: Origin, deadline: number): void {
+  private startDial(origin: Origin): void {
     const options = getSocketOptions(origin.url);
     const servername = isIP(options.host) ? undefined : options.host;
     const socket = connect({ ...options, servername, secureContext: this.secureContext, session: origin.session }).unref();
-    const timeoutMs = Math.max(deadline - performance.now(), MIN_DIAL_TIMEOUT_MS);
-    const timer = setTimeout(() => socket.destroy(), timeoutMs).unref();
+    const timer = setTimeout(() => socket.destroy(new Error("the connection was not established in time")), DIAL_TIMEOUT_MS).unref();
     let dialError: Error | undefined;
     const failDial = (): void => {
       clearTimeout(timer);

@@ -41,6 +41,10 @@ export class HttpsTransport implements Transport {
     for (const closeProbe of this.probeClosers) closeProbe();
   }
 
+  closeConnectionsIdleSince(time: number): void {
+    this.pool.closeConnectionsIdleSince(time);
+  }
+
   readClock(): number {
     return performance.now();
   }
@@ -75,7 +79,7 @@ export class HttpsTransport implements Transport {
       }
       return exchange !== undefined;
     };
-    const waiter: ConnectionWaiter = { deadline: request.deadline, useConnection, onError: finish };
+    const waiter: ConnectionWaiter = { useConnection, onError: finish };
     const timer = setTimeout(() => finish(new TimeoutError("timed out")), request.deadline - this.readClock()).unref();
     try {
       // An invalid header must fail before the attempt counts as sent.

@@ -32,5 +32,6 @@ export interface Transport {
   startRequest(request: Request): void;
   /** Calls `onAnswer` if a process runs behind `url`, without the cost of a TLS handshake. */
   startProbe(url: string, deadline: number, onAnswer: () => void): void;
+  closeConnectionsIdleSince?(time: number): void;
   close(): void;
 }

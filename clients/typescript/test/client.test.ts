@@ -559,7 +559,6 @@ void test("a dead connection closes the idle ones", async (context) => {
   const keys = ["north/typescript/absent"];
   await Promise.all(Array.from({ length: 12 }, () => proxiedClient.get(keys)));
   for (const socket of sockets) socket.unpipe();
-  await assert.rejects(proxiedClient.get(keys, 2000));
   assert.equal((await proxiedClient.get(keys))[0].version, 0n);
 });
 

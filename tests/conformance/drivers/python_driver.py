@@ -40,6 +40,9 @@ class PolicyDriver:
         body = (request.body or b"").hex()
         self.events.append(event | {"headers": request.headers, "body": body, "deadline_us": request.deadline * 1e6})
 
+    def close_idle_connections(self, _) -> None:
+        pass
+
     def start_probes(self, urls, deadline, on_answer) -> None:
         for url in urls:
             self.exchanges[exchange_id := next(self.ids)] = lambda url=url: on_answer(url)

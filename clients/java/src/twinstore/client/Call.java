@@ -250,6 +250,10 @@ final class Call {
   }
 
   private double sendAttempt(Node node, double now) {
+    // If two live nodes do not reply, a firewall may be dropping the packets of all old connections.
+    if (inFlight.stream().filter(other -> other.node.replyTime > other.sendTime).count() > 1) {
+      shared.transport.closeConnectionsIdleSince(startTime);
+    }
     var attempt = new Attempt(node, now);
     inFlight.add(attempt);
     shared.getThrottle(node, request.path()).recordStart();

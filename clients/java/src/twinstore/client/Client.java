@@ -57,7 +57,6 @@ public final class Client implements AutoCloseable {
     return new Client(dispatcher, timeout, newActor);
   }
 
-  /** Leaves the connections to the garbage collector, since JDK 17 cannot close them. */
   @Override
   public void close() {
     dispatcher.transport.close();

@@ -1,93 +1,63 @@
 package twinstore.client;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
+import java.lang.ref.Cleaner;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Locale;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Map;
-import java.util.concurrent.CompletionStage;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Flow;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLContext;
 
 /**
- * The Transport of a real client. Each request has its own thread: sendAsync() completes on the common pool, which the
- * callers of a parallel stream would block.
+ * The Transport of a real client. Each request has its own thread. It does not use java.net.http.HttpClient, which
+ * starts a handshake for every request that finds no idle connection, and discards it with that request.
  */
 final class HttpsTransport implements Transport {
   /** A smaller body is one TLS record. */
   private static final int MIN_MONITORED_BYTES = 16 << 10;
   /**
-   * The kernel's buffer hides an upload's progress, so it is assumed to run at 2 Mb/s, until a hedge at this part of
-   * the timeout.
+   * A proxy may drop the node's reports of an upload's progress. So it is also assumed to run at 2 Mb/s, until a hedge
+   * at this part of the timeout.
    */
   private static final double UPLOAD_BYTES_PER_MS = 250;
   private static final double MAX_UPLOAD_FRACTION = 2.0 / 3;
   /** A shorter timeout is no evidence of a dead connection. */
   private static final double MIN_SILENCE_MS = 1000;
-  private static final int HTTPS_PORT = 443;
-  private static final ExecutorService WORKERS = Executors.newCachedThreadPool(HttpsTransport::createThread);
-  private static final ScheduledThreadPoolExecutor TIMERS =
-      new ScheduledThreadPoolExecutor(1, HttpsTransport::createThread);
-
-  static {
-    TIMERS.setRemoveOnCancelPolicy(true);
-  }
+  private static final Cleaner CLEANER = Cleaner.create();
 
   private final SSLContext tlsContext;
-  /** JDK 17 cannot close its idle connections, except by dropping it. Null until the next request. */
-  private HttpClient httpClient;
+  private final Map<String, Origin> origins = new ConcurrentHashMap<>();
 
   HttpsTransport(ClientConfig config) throws IOException {
     tlsContext = TlsContexts.createContext(config);
-    getHttpClient();
+    Map<String, Origin> unclosed = origins;
+    CLEANER.register(this, () -> closeOrigins(unclosed));
   }
 
-  private static Thread createThread(Runnable task) {
-    var thread = new Thread(task, "twinstore");
-    thread.setDaemon(true);
-    return thread;
-  }
-
-  private synchronized HttpClient getHttpClient() {
-    if (httpClient == null) {
-      httpClient = HttpClient.newBuilder()
-                       .version(HttpClient.Version.HTTP_1_1)
-                       .proxy(HttpClient.Builder.NO_PROXY)
-                       .sslContext(tlsContext)
-                       .executor(WORKERS)
-                       .build();
+  private static void closeOrigins(Map<String, Origin> origins) {
+    for (String url : origins.keySet()) {
+      Origin origin = origins.remove(url);
+      if (origin != null) origin.close();
     }
-    return httpClient;
-  }
-
-  private synchronized void dropHttpClient(HttpClient used) {
-    if (httpClient == used) httpClient = null;
   }
 
   @Override
-  public synchronized void close() {
-    httpClient = null;
+  public void close() {
+    closeOrigins(origins);
+  }
+
+  static double readSystemClock() {
+    return System.nanoTime() / 1e6;
   }
 
   @Override
   public double readClock() {
-    return System.nanoTime() / 1e6;
+    return readSystemClock();
   }
 
   private int getRemainingMs(double deadline) {
@@ -96,11 +66,9 @@ final class HttpsTransport implements Transport {
 
   @Override
   public void startProbe(String url, double deadline, Runnable onAnswer) {
-    WORKERS.execute(() -> {
-      URI uri = URI.create(url);
+    Workers.startTask(() -> {
       try (var socket = new Socket(Proxy.NO_PROXY)) {
-        socket.connect(new InetSocketAddress(uri.getHost(), uri.getPort() < 0 ? HTTPS_PORT : uri.getPort()),
-            getRemainingMs(deadline));
+        socket.connect(Connection.resolveAddress(URI.create(url)), getRemainingMs(deadline));
         socket.setSoTimeout(getRemainingMs(deadline));
         socket.shutdownOutput();
         // Only a running process closes its end too. The kernel of a paused one just accepts.
@@ -114,113 +82,89 @@ final class HttpsTransport implements Transport {
 
   @Override
   public void startRequest(Request request, Listener listener) {
-    WORKERS.execute(() -> runRequest(request, listener));
-  }
-
-  private void runRequest(Request request, Listener listener) {
-    double startTime = readClock();
-    var isFinished = new AtomicBoolean();
-    HttpClient client = getHttpClient();
-    var exchange = new FutureTask<Void>(() -> {
+    Workers.startTask(() -> {
       Response response = null;
       Exception failure = null;
       try {
-        response = sendRequest(client, request, listener);
-      } catch (IOException | RuntimeException error) {
+        response = sendRequest(request, listener);
+      } catch (Exception error) {
         failure = error;
       }
-      if (!isFinished.getAndSet(true)) listener.handleResult(response, failure);
-      return null;
+      listener.handleResult(response, failure);
     });
-    Runnable timeOut = () -> {
-      if (isFinished.getAndSet(true)) return;
-      // A firewall that has lost its state drops the packets of all old connections.
-      if (readClock() - startTime >= MIN_SILENCE_MS && request.body() != null) dropHttpClient(client);
-      // The interrupt closes the connection.
-      exchange.cancel(true);
-      listener.handleResult(null, new TimeoutException("timed out"));
-    };
-    Future<?> timer = TIMERS.schedule(timeOut, getRemainingMs(request.deadline()) + 1L, TimeUnit.MILLISECONDS);
-    exchange.run();
-    if (isFinished.get()) timer.cancel(false);
   }
 
-  private Response sendRequest(HttpClient client, Request request, Listener listener)
-      throws IOException, InterruptedException {
-    HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(request.url() + request.path()));
-    request.headers().forEach(builder::header);
-    builder.header("connect-timeout-ms", Integer.toString(getRemainingMs(request.deadline())));
-    if (request.body() != null) {
-      // Such a request is complete without its publisher.
-      if (request.body().length == 0 && !listener.maySend()) throw new IOException("the call has ended");
-      builder.POST(createPublisher(request, listener));
+  private Response sendRequest(Request request, Listener listener) throws Exception {
+    StringBuilder head = formatHead(request);
+    Origin origin = origins.computeIfAbsent(request.url(), url -> new Origin(url, tlsContext));
+    Connection connection = origin.takeConnection(getRemainingMs(request.deadline()) + 1L);
+    double startTime = readClock();
+    try {
+      if (!listener.maySend()) throw new TimeoutException("the connection came too late");
+      int timeoutMs = getRemainingMs(request.deadline());
+      appendHeader(head, "connect-timeout-ms", Integer.toString(timeoutMs));
+      byte[] body = request.body() == null ? new byte[0] : request.body();
+      return connection.runOperation(timeoutMs + 1L, () -> runExchange(connection, head, body, timeoutMs, listener));
+    } catch (IOException | TimeoutException error) {
+      // A node that lost power resets each old connection only when it is used. A firewall that lost its state drops
+      // the packets of old connections to every node.
+      if (error instanceof IOException) origin.closeConnectionsIdleSince(startTime);
+      if (readClock() - startTime >= MIN_SILENCE_MS) closeConnectionsIdleSince(startTime);
+      throw error;
+    } finally {
+      origin.releaseConnection(connection);
     }
-    HttpResponse<byte[]> response =
-        client.send(builder.build(), head -> new ProgressSubscriber(() -> listener.recordProgress(readClock())));
-    Map<String, String> headers = new HashMap<>();
-    response.headers().map().forEach((name, values) -> headers.put(name.toLowerCase(Locale.ROOT), values.get(0)));
-    return new Response(response.statusCode(), headers, response.body());
   }
 
-  /** HttpClient subscribes once it has a connection, and has sent the headers. */
-  private HttpRequest.BodyPublisher createPublisher(Request request, Listener listener) {
-    byte[] body = request.body();
-    if (body.length == 0) return HttpRequest.BodyPublishers.noBody();
-    Flow.Publisher<ByteBuffer> publisher = subscriber -> {
-      if (!listener.maySend()) {
-        subscriber.onSubscribe(new IdleSubscription());
-        subscriber.onError(new IOException("the connection came too late"));
-        return;
-      }
-      double maxUploadMs = MAX_UPLOAD_FRACTION * getRemainingMs(request.deadline()) - Call.MIN_HEDGE_DELAY_MS;
-      if (body.length >= MIN_MONITORED_BYTES) {
-        listener.recordProgress(readClock() + Math.min(body.length / UPLOAD_BYTES_PER_MS, maxUploadMs));
-      }
-      HttpRequest.BodyPublishers.ofByteArray(body).subscribe(subscriber);
-    };
-    return HttpRequest.BodyPublishers.fromPublisher(publisher, body.length);
+  @Override
+  public void closeConnectionsIdleSince(double time) {
+    for (Origin origin : origins.values()) origin.closeConnectionsIdleSince(time);
   }
 
-  private static final class IdleSubscription implements Flow.Subscription {
-    @Override
-    public void request(long count) {}
-
-    @Override
-    public void cancel() {}
+  private static StringBuilder formatHead(Request request) {
+    URI uri = URI.create(request.url() + request.path());
+    var head = new StringBuilder(request.body() == null ? "GET " : "POST ").append(uri.getRawPath());
+    appendHeader(head.append(" HTTP/1.1\r\n"), "host", uri.getRawAuthority());
+    if (request.body() != null) appendHeader(head, "content-length", Integer.toString(request.body().length));
+    request.headers().forEach((name, value) -> appendHeader(head, name, value));
+    return head;
   }
 
-  private static final class ProgressSubscriber implements HttpResponse.BodySubscriber<byte[]> {
-    private final HttpResponse.BodySubscriber<byte[]> target = HttpResponse.BodySubscribers.ofByteArray();
-    private final Runnable onProgress;
-
-    ProgressSubscriber(Runnable onProgress) {
-      this.onProgress = onProgress;
+  private static void appendHeader(StringBuilder head, String name, String value) {
+    if (value.chars().anyMatch(character -> character < ' ' || character > 0xff)) {
+      throw new IllegalArgumentException("the header " + name + " has a control character or is not Latin-1");
     }
+    head.append(name).append(": ").append(value).append("\r\n");
+  }
 
-    @Override
-    public CompletionStage<byte[]> getBody() {
-      return target.getBody();
+  private Response runExchange(Connection connection, StringBuilder head, byte[] body, int timeoutMs, Listener listener)
+      throws IOException {
+    boolean isMonitored = body.length >= MIN_MONITORED_BYTES;
+    if (isMonitored) appendHeader(head, "twinstore-upload-progress", "true");
+    byte[] headBytes = head.append("\r\n").toString().getBytes(StandardCharsets.ISO_8859_1);
+    byte[] message = Arrays.copyOf(headBytes, headBytes.length + body.length);
+    System.arraycopy(body, 0, message, headBytes.length, body.length);
+    double maxUploadMs = MAX_UPLOAD_FRACTION * timeoutMs - Call.MIN_HEDGE_DELAY_MS;
+    double assumedEndTime = readClock() + (isMonitored ? Math.min(body.length / UPLOAD_BYTES_PER_MS, maxUploadMs) : 0);
+    var isUploaded = new AtomicBoolean(!isMonitored);
+    if (isMonitored) {
+      listener.recordProgress(assumedEndTime);
+      // This thread reads the node's reports meanwhile.
+      Workers.startTask(() -> {
+        try {
+          connection.write(message);
+          isUploaded.set(true);
+        } catch (IOException error) {
+          // The reader gets the same error, or an early response.
+        }
+      });
+    } else {
+      connection.write(message);
     }
-
-    @Override
-    public void onSubscribe(Flow.Subscription subscription) {
-      target.onSubscribe(subscription);
-    }
-
-    @Override
-    public void onNext(List<ByteBuffer> buffers) {
-      onProgress.run();
-      target.onNext(buffers);
-    }
-
-    @Override
-    public void onError(Throwable error) {
-      target.onError(error);
-    }
-
-    @Override
-    public void onComplete() {
-      target.onComplete();
-    }
+    var reader = new HttpResponseReader(
+        connection.getInput(), () -> listener.recordProgress(Math.max(assumedEndTime, readClock())));
+    Response response = reader.readResponse();
+    if (!reader.isKeepAlive() || !isUploaded.get()) connection.close();
+    return response;
   }
 }

@@ -47,6 +47,8 @@ interface Transport {
 
   void startRequest(Request request, Listener listener);
 
+  default void closeConnectionsIdleSince(double time) {}
+
   /** Runs {@code onAnswer} if a process runs behind {@code url}, without the cost of a TLS handshake. */
   void startProbe(String url, double deadline, Runnable onAnswer);
 

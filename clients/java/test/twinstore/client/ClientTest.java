@@ -1,15 +1,18 @@
 package twinstore.client;
 
 import com.google.protobuf.Message;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -36,7 +39,7 @@ import twinstore.v1.ScanRequest;
 final class ClientTest {
   private ClientTest() {}
 
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) throws Exception {
     Path configPath = Path.of(arguments[0]);
     try (var owner = new Client(ClientConfig.readFile(configPath))) {
       Client client = owner.withTimeout(Duration.ofSeconds(60));
@@ -52,8 +55,10 @@ final class ClientTest {
               .getSitesCount()
           == 2;
       checkTransport(ClientConfig.readFile(configPath), client);
+      checkClosedConnection(ClientConfig.readFile(configPath));
     }
     checkDeadConnections(ClientConfig.readFile(configPath));
+    checkResponseFraming();
     checkInvalidConfigs(configPath);
   }
 
@@ -196,6 +201,55 @@ final class ClientTest {
     assert sendRequest(config, "RecordService/Get", download, true) > 10;
   }
 
+  /** A connection that has only received session tickets is reusable, and one that the node has closed is not. */
+  private static void checkClosedConnection(ClientConfig config) throws Exception {
+    Connection connection =
+        Connection.dial(URI.create(config.sites().get("north").get(0)), TlsContexts.createContext(config));
+    Dispatcher.sleep(300);
+    assert connection.isReusable();
+    connection.write("GET /healthz HTTP/1.1\r\nhost: a\r\nconnection: close\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+    var reader = new HttpResponseReader(connection.getInput(), () -> {});
+    assert reader.readResponse().status() == 200 && !reader.isKeepAlive();
+    for (int tryCount = 0; connection.isReusable(); Dispatcher.sleep(100)) assert++ tryCount < 600;
+    connection.close();
+  }
+
+  /**
+   * Returns the body, whether the connection stays open, the number of progress reports and of unread bytes, or
+   * "error".
+   */
+  private static String describeResponse(String text) {
+    var progressCount = new AtomicInteger();
+    var input = new ByteArrayInputStream(text.replace("|", "\r\n").getBytes(StandardCharsets.UTF_8));
+    var reader = new HttpResponseReader(input, progressCount::incrementAndGet);
+    try {
+      String body = new String(reader.readResponse().body(), StandardCharsets.UTF_8);
+      return body + " " + reader.isKeepAlive() + " " + progressCount + " " + input.available();
+    } catch (IOException error) {
+      return "error";
+    }
+  }
+
+  private static void checkResponseFraming() {
+    String status = "HTTP/1.1 200 OK|";
+    String chunked = status + "Transfer-Encoding: chunked||";
+    Map<String, String> expected = new HashMap<>();
+    expected.put("HTTP/1.1 100 Continue||" + status + "Content-Length: 2||abc", "ab true 2 1");
+    expected.put(chunked + "2;name|ab|A|0123456789|0|Trailer: a||", "ab0123456789 true 2 0");
+    expected.put(status + "Connection: Close|Content-Length: 0||", " false 0 0");
+    expected.put("HTTP/1.0 200 OK||abc", "abc false 0 0");
+    for (String length : List.of("4", "-1", "a", "2147483647")) {
+      expected.put(status + "Content-Length: " + length + "||abc", "error");
+    }
+    for (String text : List.of("", "SSH||", status, status + "a||", chunked + "2|ab|", chunked + "1|ab|0||")) {
+      expected.put(text, "error");
+    }
+    expected.put(status + "a: b|".repeat(20_000) + "|", "error");
+    expected.forEach((text, description) -> {
+      assert describeResponse(text).equals(description) : text + ": " + describeResponse(text);
+    });
+  }
+
   private static void startThread(Callable<?> task) {
     var thread = new Thread(new FutureTask<>(task));
     thread.setDaemon(true);
@@ -229,8 +283,13 @@ final class ClientTest {
       Supplier<CompletableFuture<?>> startGet =
           () -> CompletableFuture.runAsync(() -> client.get("north/java/absent"), task -> new Thread(task).start());
       Stream.generate(startGet).limit(12).toList().forEach(CompletableFuture::join);
-      generation.incrementAndGet();
-      expectError(Code.DEADLINE_EXCEEDED, () -> client.withTimeout(Duration.ofSeconds(2)).get("north/java/absent"));
+      // A dial that the requests have left behind may give one more connection that works.
+      expectError(Code.DEADLINE_EXCEEDED, () -> {
+        for (int tryCount = 0; tryCount < 10; tryCount++) {
+          generation.incrementAndGet();
+          client.withTimeout(Duration.ofSeconds(2)).get("north/java/absent");
+        }
+      });
       assert client.get("north/java/absent").getVersion() == 0;
     }
   }

@@ -1,4 +1,4 @@
-# C89: after a site's loss, a busy TypeScript client never committed again
+# OT16: after a site's loss, a busy TypeScript client never committed again
 
 Model-written. Found by a model-written tester; 0.3.0 has the same code.
 
@@ -13,3 +13,7 @@ Model-written. Found by a model-written tester; 0.3.0 has the same code.
 **Cost.** A burst on a new client waits for connections, which grow by four for each handshake's duration.
 
 **Test.** "requests share the dials and the connections of a node".
+
+**The other clients.** Python and Java had no bound on dials either, and now have [the same pool](../decisions/client-connection-pools.md), which has the measurements.
+
+**Conformance.** `test_calls_share_a_few_dials` and `test_dial_outlasts_its_call_and_serves_a_later_one` count handshakes at a relay. Each fails for the former Python, TypeScript and Java clients, and passes for C++.
