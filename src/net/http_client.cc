@@ -121,7 +121,9 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
   Connection(PooledHttpClient& client, Origin& origin) : client_(client), origin_(origin) {}
   ~Connection() override { stream_->close(); }
 
-  void dial() {
+  // `is_path_check`: once it is established, older connections without an acknowledgement are dead.
+  void dial(bool is_path_check = false) {
+    if (is_path_check) path_check_time_ = client_.loop_.now();
     position_ = origin_.connections.insert(origin_.connections.end(), shared_from_this());
     ++origin_.dial_count;
     stream_ = TlsStream::dial(client_.handshake_queue_, *client_.tls_,
@@ -167,7 +169,22 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
     const int packet_count = stream_->count_unanswered_packets();
     // A firewall that has lost its state drops the packets of all older connections too.
     if (packet_count >= kSuspectPacketCount) origin_.close_connections_idle_since(request_time_);
-    if (packet_count < kDeadPacketCount) return;
+    if (packet_count >= kDeadPacketCount) return post_failure();
+    // A saturated link causes the same retransmissions, but there a handshake takes longer than they do.
+    if (is_request_unacknowledged() && origin_.dial_count < kMaxDialCountPerOrigin &&
+        origin_.connections.size() < client_.options_.max_connections_per_origin)
+      std::make_shared<Connection>(client_, origin_)->dial(true);
+  }
+
+  [[nodiscard]] Time get_idle_since() const { return idle_since_; }
+
+ private:
+  bool is_request_unacknowledged() {
+    return call_ && stream_->count_unanswered_packets() >= kSuspectPacketCount &&
+           stream_->get_acknowledged_bytes() <= sent_bytes_before_call_;
+  }
+
+  void post_failure() {
     client_.loop_.post([weak_call = std::weak_ptr(call_)] {
       if (const auto call = weak_call.lock())
         call->connection->fail_connection(ErrorCode::kUnknown,
@@ -175,9 +192,6 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
     });
   }
 
-  [[nodiscard]] Time get_idle_since() const { return idle_since_; }
-
- private:
   void write_request() {
     HttpRequest& request = call_->request;
     // The time spent waiting for a connection is no longer the server's to use.
@@ -188,6 +202,9 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
           std::chrono::ceil<std::chrono::milliseconds>(call_->deadline - client_.loop_.now());
       if (remaining.count() < timeout_ms) value = std::to_string(std::max<int64_t>(remaining.count(), 1));
     }
+    // A relay may acknowledge the whole body at once, so the server reports the progress too.
+    const bool is_monitored = request.progress_time && request.body.size() > kProgressBytes;
+    if (is_monitored) request.headers.emplace_back(kUploadProgressHeader, "true");
     std::string head;
     // The stream appends a small body to the head.
     head.reserve(512 + std::min<size_t>(request.body.size(), 4096));
@@ -196,7 +213,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
     append_http_fields(request.headers, request.body.size(), head);
     sent_bytes_before_call_ = stream_->get_sent_bytes();
     received_bytes_at_progress_ = stream_->get_received_bytes();
-    if (request.progress_time && request.body.size() > kProgressBytes)
+    if (is_monitored)
       schedule_upload_check(sent_bytes_before_call_, sent_bytes_before_call_ + request.body.size());
     stream_->write(std::move(head));
     stream_->write(std::move(request.body));
@@ -229,6 +246,12 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
   void handle_handshake() override {
     is_established_ = true;
     --origin_.dial_count;
+    if (path_check_time_) {
+      for (const auto& other : origin_.connections) {
+        if (other->request_time_ < *path_check_time_ && other->is_request_unacknowledged())
+          other->post_failure();
+      }
+    }
     finish_call({}, true);
   }
 
@@ -253,6 +276,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
         // After an early response the server may not have read the whole request.
         return finish_response(parser_->keep_alive() && data.empty() && stream_->get_unsent_bytes() == 0);
       }
+      record_progress();
       reset_parser();
     }
     unparsed_ = data;
@@ -311,6 +335,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
   uint64_t received_bytes_at_progress_ = 0;
   Time idle_since_{};
   Time request_time_{};
+  std::optional<Time> path_check_time_;
   bool has_keepalive_ = false;
   bool is_established_ = false;
   bool has_saved_session_ = false;

@@ -9,6 +9,9 @@
 
 namespace twinstore {
 
+// A request with this header gets interim responses while its body arrives.
+inline constexpr std::string_view kUploadProgressHeader = "twinstore-upload-progress";
+
 // Parses one HTTP/1.1 request or response into plain strings. The caller enforces the body limit.
 template <bool IsRequest>
 class HttpParser final : public boost::beast::http::basic_parser<IsRequest> {

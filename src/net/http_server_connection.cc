@@ -14,8 +14,7 @@ namespace http = boost::beast::http;
 // Skipping this much input costs less than the handshake of a new connection.
 constexpr size_t kMaxSkippedBodyBytes = size_t{256} << 10;
 constexpr size_t kProgressBytes = size_t{64} << 10;
-// A client that sends this header gets an interim response at this interval while its body arrives.
-constexpr std::string_view kUploadProgressHeader = "twinstore-upload-progress";
+// For a request with kUploadProgressHeader.
 constexpr Duration kUploadReportInterval = 100ms;
 constexpr const char* kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
 // An upload is stalled after `progress_timeout` divided by this without kProgressBytes.

@@ -557,14 +557,11 @@ TEST_F(DeadConnectionTest, UnacknowledgedRequestFailsAndClosesIdleConnections) {
   EXPECT_TRUE(send_request("/", "", 20s));
 }
 
-// Known issue C56: nothing detects a dead idle connection before a request uses it.
-TEST_F(DeadConnectionTest, FirstRequestIsExpectedToTimeOut) {
+TEST_F(DeadConnectionTest, NewConnectionProvesAnUnacknowledgedOneDead) {
   drop_client_packets();
-  const Result<HttpResponse> response = send_request("/", "", 3s);
-  ASSERT_FALSE(response) << "the bug is fixed: require a response";
-  const ErrorCode code = response.error().code;
-  ASSERT_TRUE(code == ErrorCode::kDeadlineExceeded || code == ErrorCode::kUnknown);
-  GTEST_SKIP() << "expected failure: a request times out although a new connection would work";
+  EXPECT_EQ(send_request("/", "", 40s).error().code, ErrorCode::kUnknown);
+  // The connection that has shown the path to work remains for the resend.
+  EXPECT_EQ(list_sockets(getpeername).size(), 1);
 }
 
 TEST_F(DeadConnectionTest, AcknowledgedRequestFailsBeforeItsTimeout) {
