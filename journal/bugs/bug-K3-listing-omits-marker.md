@@ -8,6 +8,8 @@ Model-written. Found by reasoning, in [backup-store-trust.md](../decisions/backu
 
 **Fix.** A command also appends its marker's name to a log of consecutively numbered objects, `marker-N`. Before it deletes, the follower finds the log's end by reads, reads the entries of the last 30 days, and looks for their markers by name.
 
+**Wrong guess.** The first version wrote the entry after the marker. A command that paused in between lost its marker to a concurrent one that had finished, and was refused. `UndoRevertsEachWriteOnceAndLeavesNoMarker/Pause` found that.
+
 **Rejected.** A fixed number of reusable slots, which needs a safe way to free them. Deleting old entries: reads could then not find the log's start.
 
 **Cost.** One object of under 100 bytes per restore or undo, which is never deleted.

@@ -11,4 +11,4 @@ Model-written, by reasoning. A case is undecidable if two runs look the same to 
 | B46 | A record was deleted, and the delete committed. Or 0.2.0 scanned its absence, and the cluster then discarded the delete. Neither base has the record, and the segment with the delete may have expired. The same holds for a base that 0.2.0 resumed after lost segments. | Refusing every such base, which is done: both kinds lack `is_history_checked`, and need `--accept-unchecked-base`. |
 | LD9 | Each site recovered alone and declared the other lost. South was first and North's clock is behind; or North was first and both clocks are right. No message passed between them, so the stored states are the same. | The order is undecidable, but [the second writer could be stopped](../bugs/bug-LD9-abandoned-recovery-outranks-later.md) in some cases. |
 
-[E3](../bugs/bug-E3-undo.md) is decidable, and [K4](log-block-rewrite.md) is prevented.
+[E3](../bugs/bug-E3-undo.md) is fixed, and [K4](log-block-rewrite.md) is prevented.

@@ -516,14 +516,14 @@ Result<> Repository::create_marker(const RestoreMarker& marker, const v1::Restor
   v1::Restore entry;
   entry.set_source_version(marker.source_version);
   entry.set_begin_version(marker.begin_micros);
-  return create_message(get_marker_name(marker), restore)
-      .and_then([&] { return find_sequence_end(kMarkerEntryPrefix, 0, get_marker_entry_name); })
+  return find_sequence_end(kMarkerEntryPrefix, 0, get_marker_entry_name)
       .and_then([&](uint64_t end) {
         for (uint64_t index = end;; ++index) {
           Result<> created = create_message(get_marker_entry_name(index), entry);
           if (created || created.error().code != ErrorCode::kAlreadyExists) return created;
         }
-      });
+      })
+      .and_then([&] { return create_message(get_marker_name(marker), restore); });
 }
 
 Result<bool> Repository::has_logged_marker(Timestamp end_version, Timestamp min_begin_micros) const {

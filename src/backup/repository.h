@@ -115,7 +115,8 @@ class Repository {
   // It reads only names, because another user may own the objects.
   [[nodiscard]] Result<std::vector<RestoreMarker>> list_markers() const;
   [[nodiscard]] Result<v1::Restore> read_marker(const RestoreMarker& marker) const;
-  // Also appends its name to a log of consecutively numbered objects, which reads can find without a listing.
+  // First appends its name to a log of consecutively numbered objects, which reads can find without a
+  // listing.
   [[nodiscard]] Result<> create_marker(const RestoreMarker& marker, const v1::Restore& restore) const;
   // Whether that log, from `min_begin_micros` on, has an existing marker of a version below `end_version`.
   [[nodiscard]] Result<bool> has_logged_marker(Timestamp end_version, Timestamp min_begin_micros) const;
