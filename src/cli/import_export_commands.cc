@@ -170,7 +170,12 @@ Result<int> import_file(const FileArguments& arguments) {
 
   ProgressPrinter progress;
   const std::string job_id = fmt::format("import-{}-", generate_random_hex(4));
-  exit_on_termination("The import may be partial. Run it again; no row is applied twice.");
+  // The next run refuses an existing rejects file, and finds its rows again.
+  const std::string advice = fmt::format("The import may be partial. {} again; no row is applied twice.",
+                                         arguments.rejects_path.empty()
+                                             ? "Run it"
+                                             : fmt::format("Delete {}, and run it", arguments.rejects_path));
+  exit_on_termination(advice);
   fmt::print(stderr, "The transaction ids start with {}\n", job_id);
   audit_transfer(**client, v1::AuditTransferRequest::KIND_IMPORT,
                  fmt::format("{} rows{}{} as {} from {}", *row_count,
@@ -209,8 +214,7 @@ Result<int> import_file(const FileArguments& arguments) {
                                 .and_then(check_file_unchanged)
                                 .and_then([&] { return importer.finish_import(); });
   if (!imported) {
-    fmt::print(stderr, "twinstore: {}\nThe import may be partial. Run it again; no row is applied twice.\n",
-               imported.error().message);
+    fmt::print(stderr, "twinstore: {}\n{}\n", imported.error().message, advice);
     return kExitOutcomeUnknown;
   }
   if (arguments.client->is_json) {

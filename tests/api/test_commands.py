@@ -86,7 +86,9 @@ class CommandTest(MaintenanceTestCase):
         [rejects_path] = self.directory.glob("plates.import-*-rejects.csv")
         self.assertEqual(rejects_path.stat().st_mode & 0o777, 0o600)
         self.assertIn("already exists", self.run_command(f"import plates.csv --rejects {rejects_path}", exit_code=105))
-        self.assertIn("--rejects", self.run_command("import plates.csv --rejects absent/rejects.csv", exit_code=3))
+        output = self.run_command("import plates.csv --rejects absent/rejects.csv", exit_code=3)
+        self.assertIn("--rejects", output)
+        self.assertIn("Delete absent/rejects.csv, and run it again", output)
         self.assertIn("600 rows: 600 written", self.run_command(f"import {rejects_path} --overwrite"))
         self.assertEqual(self.run_command("get state/plates/599 --raw"), "second")
 
