@@ -1,4 +1,4 @@
-add_twinstore_library(sim twinstore_node twinstore_controller twinstore_backup twinstore_check twinstore_storage)
+add_twinstore_library(sim twinstore_node twinstore_controller twinstore_etcd twinstore_backup twinstore_check twinstore_storage)
 
 # blocking_process.cc replaces these functions in its threads.
 file(STRINGS blocking_process.cc wrapper_lines REGEX "^WRAP_FUNCTION")

@@ -335,7 +335,7 @@ void ExactlyOnceWorkload::complete_failed_restores() {
     return scenario_.require_by_polling(
         "a backup or restore did not end", [&] { return operator_->is_idle(); }, kRecoveryTimeout);
   };
-  if (!wait_for_operator() || !operator_->has_failed_restore()) return;
+  if (!operator_ || !wait_for_operator() || !operator_->has_failed_restore()) return;
   world_.run_for(std::max(stop_time_ + kMaxRequestLifetime - world_.now(), 0ns));
   while (operator_->has_failed_restore()) {
     const ExactlyOnceModel::Restore& restore = operator_->repeat_failed_restore();
@@ -347,7 +347,7 @@ void ExactlyOnceWorkload::complete_failed_restores() {
 }
 
 void ExactlyOnceWorkload::require_final_answers() {
-  if (operator_) complete_failed_restores();
+  complete_failed_restores();
   const auto pending_count = std::make_shared<size_t>(std::min(plans_.size(), kMaxFinalTransactionCount));
   const size_t first_index = random_.draw_index(plans_.size());
   for (size_t count = 0; count < *pending_count; ++count) {

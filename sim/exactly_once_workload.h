@@ -29,8 +29,9 @@ class ExactlyOnceWorkload {
 
   // Call after the faults have ended. Calls and restores in progress go on.
   void stop();
-  // For a healthy cluster: requires that every failed restore can be completed, and that the transactions
-  // then get answers.
+  // For a healthy cluster: requires that every failed restore can be completed.
+  void complete_failed_restores();
+  // The same, and that the transactions then get answers.
   void require_final_answers();
   // Reports the model's first violation to the world.
   void check_model();
@@ -74,7 +75,6 @@ class ExactlyOnceWorkload {
   void run_helper(size_t index, Task done);
   void send_lookup(size_t index, bool aborts, Task done);
   void undo_write(size_t index, Task done);
-  void complete_failed_restores();
 
   // One that may run `variant` of the transaction.
   Caller& draw_caller(size_t index, int variant);

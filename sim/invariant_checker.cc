@@ -53,12 +53,14 @@ InvariantChecker::InvariantChecker(World& world, const ClusterMap& map, const st
 }
 
 void InvariantChecker::observe_metadata(VolumeId volume, const std::string& metadata) {
+  if (has_accepted_loss_) return;
   if (!volumes_[volume].history.add_lineage(parse_stored<wire::Lineage>(metadata))) {
     world_.report_violation("one history: an epoch of volume {} has two different starts", volume);
   }
 }
 
 void InvariantChecker::observe_durable_entry(DiskId disk, VolumeId volume, const LogEntry& entry) {
+  if (has_accepted_loss_) return;
   for (const VolumeId child : map_.get_splits().get_children(volume)) {
     if (!map_.get_splits().has_inherited_epoch(child, volume, entry.epoch)) continue;
     volumes_[child].history.inherit_branch(volumes_[volume].history, entry.epoch);
@@ -188,6 +190,7 @@ void InvariantChecker::check_release(RecordId id) {
 }
 
 void InvariantChecker::observe_batch(DiskId disk, const StoreBatch& batch) {
+  if (has_accepted_loss_) return;
   const auto header = parse_stored<wire::ReplicaHeader>(batch.header);
   const wire::Checkpoint& checkpoint = header.checkpoint();
   if (checkpoint.index() == 0) return;
@@ -244,6 +247,7 @@ v1::Durability InvariantChecker::measure_durability(VolumeId volume, LogPosition
 void InvariantChecker::check_acknowledgement(const std::string& transaction_id,
                                              const v1::CommitResponse& response,
                                              const std::optional<std::string>& outcome_key) {
+  if (has_accepted_loss_) return;
   for (const RecordId& id : transaction_records_[transaction_id]) {
     if (outcome_key && std::ranges::count(records_.at(id).record.outcome().names(), *outcome_key) == 0)
       continue;
@@ -320,6 +324,8 @@ bool InvariantChecker::is_current(DiskId disk, Incarnation incarnation) const {
 }
 
 void InvariantChecker::check_in_sync_members(VolumeId volume) {
+  // A forced recovery may have dropped the volume, while its nodes still serve it.
+  if (map_.find_volume(volume) == nullptr) return;
   for (const wire::Member& member : map_.get_volume(volume).config().members()) {
     if (!member.is_in_sync() || !is_current(member)) continue;
     const DiskImage& image = disks_[member.disk() - 1].get_image();
@@ -344,6 +350,7 @@ void InvariantChecker::inherit_history(VolumeId parent, VolumeId child) {
 }
 
 void InvariantChecker::check_map_update(const wire::MapUpdate& update) {
+  if (has_accepted_loss_) return record_in_sync_members();
   for (const wire::VolumeInfo& volume : update.volumes()) {
     // After a forced recovery, a split may reuse the id of a child that no node has seen.
     if (volume.origin().revision() == update.revision() && volume.origin().epoch() == volume.config().epoch())
@@ -360,9 +367,10 @@ void InvariantChecker::check_map_update(const wire::MapUpdate& update) {
   for (const wire::VolumeInfo& volume : update.volumes()) {
     const wire::VolumeConfig& config = volume.config();
     const Epoch previous = std::exchange(volumes_[volume.id()].epoch, config.epoch());
-    // The recovered map regains a lost child in a later revision.
+    // The recovered map regains a lost volume, or creates one with its id, in a later revision.
+    const bool is_new = listed_volumes_.insert(volume.id()).second;
     const bool is_forced_recovery =
-        (update.is_complete() || volume.has_origin()) && is_of_earlier_generation(volume, previous);
+        (update.is_complete() || is_new) && is_of_earlier_generation(volume, previous);
     if (!is_forced_recovery &&
         config.epoch() != previous + (config.revision() == update.revision() ? 1 : 0)) {
       world_.report_violation("map: volume {} went from epoch {} to {}", volume.id(), previous,
@@ -370,6 +378,7 @@ void InvariantChecker::check_map_update(const wire::MapUpdate& update) {
     }
     check_in_sync_members(volume.id());
   }
+  std::erase_if(listed_volumes_, [&](VolumeId id) { return map_.find_volume(id) == nullptr; });
   record_in_sync_members();
 }
 

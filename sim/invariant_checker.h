@@ -44,6 +44,9 @@ class InvariantChecker : public DiskObserver {
   // `status` may count only copies that were really usable at some time since `evidence_time`.
   void check_status(const v1::GetStatusResponse& status, Time evidence_time);
 
+  // Ends the checks of the volumes' histories, which assume that no committed entry is lost.
+  void accept_loss() { has_accepted_loss_ = true; }
+
   // The records that have committed or still may.
   [[nodiscard]] std::vector<LoggedCommit> list_commits() const;
   // One whose owner has recently asked a commit log for a decision.
@@ -104,6 +107,8 @@ class InvariantChecker : public DiskObserver {
   const ClusterMap& map_;
   const std::deque<Disk>& disks_;
   std::map<VolumeId, Volume> volumes_;
+  // Those in the map, as of its previous update.
+  std::set<VolumeId> listed_volumes_;
   std::map<RecordId, LoggedRecord> records_;
   std::map<std::string, std::set<RecordId>> transaction_records_;
   std::map<RecordId, v1::Durability> acknowledged_durabilities_;
@@ -118,6 +123,7 @@ class InvariantChecker : public DiskObserver {
   std::map<DiskId, std::pair<Incarnation, uint64_t>> incarnations_;
   // When each incarnation was last reported while it really worked.
   std::map<Incarnation, Time> usable_times_;
+  bool has_accepted_loss_ = false;
 };
 
 }  // namespace twinstore::sim

@@ -140,6 +140,10 @@ void Scenario::require_recovery() {
       "status is not HEALTH_OK",
       [&] {
         const Result<v1::GetStatusResponse> status = get_status();
+        if (status && get_world().is_tracing()) {
+          for (const v1::HealthFinding& finding : status->findings())
+            get_world().trace("finding {}", finding.ShortDebugString());
+        }
         return status && status->health() == v1::HEALTH_OK;
       },
       kRecoveryTimeout);
@@ -153,8 +157,7 @@ void Scenario::require_recovery() {
   }
 }
 
-void Scenario::require_valid_history() {
-  const std::vector<std::string> keys = history_.get_written_keys();
+void Scenario::require_valid_history(const std::vector<std::string>& keys) {
   if (keys.empty()) return;
   for (size_t first = 0; first < keys.size(); first += kReadKeyCount) {
     const std::span part = std::span(keys).subspan(first, std::min(kReadKeyCount, keys.size() - first));

@@ -57,7 +57,9 @@ class Scenario {
   // Calls heal_cluster(). Requires progress, full redundancy, HEALTH_OK and identical replicas.
   void require_recovery();
   // Reads every written key, and runs the history checker.
-  void require_valid_history();
+  void require_valid_history() { require_valid_history(history_.get_written_keys()); }
+  // The same, with reads of only `keys`.
+  void require_valid_history(const std::vector<std::string>& keys);
   // The same for a cluster in which volumes may wait forever: a read may fail, but no answer may be wrong.
   void require_valid_answers();
 

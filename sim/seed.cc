@@ -4,10 +4,16 @@
 
 #include "common/check.h"
 #include "replication/lineage.h"
+#include "sim/cell_alterer.h"
 #include "sim/controller_operator.h"
 #include "sim/exactly_once_workload.h"
 #include "sim/fault_injector.h"
+#include "sim/feed_workload.h"
+#include "sim/keyspace_operator.h"
 #include "sim/machine_operator.h"
+#include "sim/mechanisms.h"
+#include "sim/recovery_operator.h"
+#include "sim/salvage.h"
 #include "sim/scenario.h"
 #include "sim/split_operator.h"
 #include "sim/transaction_workload.h"
@@ -18,8 +24,6 @@ namespace {
 
 // Just below the controller's planning interval, so that outcomes expire after about 5 s.
 constexpr Duration kShortHour = 180ms;
-// Lower seeds replay as they did before disks could have a backlog of reads.
-constexpr uint64_t kFirstSerialReadSeed = 4'000'000;
 
 ClusterOptions draw_cluster_options(Random& random) {
   ClusterOptions options{.seed = random.generate(),
@@ -60,13 +64,34 @@ void draw_machines(Random& random, ClusterOptions& options) {
   options.copies_per_site = random.choose({1, 2, 2, 2});
 }
 
-WorkloadOptions draw_workload_options(Random& random, bool uses_outcome_keys) {
+void apply_mechanisms(const Mechanisms& mechanisms, Random& random, ClusterOptions& options) {
+  if (mechanisms.expires_outcomes) {
+    options.timestamp_sample_interval = kShortHour;
+    options.disk.drops_expired_cells = true;
+  }
+  if (mechanisms.has_serial_reads) options.disk.read_service_time = 10ms;
+  if (mechanisms.has_three_witnesses) options.witness_count = 3;
+  if (mechanisms.changes_controllers) options.spare_witness_count = 3;
+  // Small values then take the paths of large ones.
+  if (mechanisms.stages_small_values) {
+    options.commit_limits.min_staged_bytes = random.choose<size_t>({2, 2, 1000});
+    options.commit_limits.max_unpaced_bytes = random.choose<size_t>({0, 8, SIZE_MAX});
+  }
+  // As on busy nodes.
+  if (!mechanisms.has_partner_commits) options.commit_limits.max_partner_bytes = 0;
+  // More reads are then stale.
+  if (mechanisms.has_transactions && random.draw_chance(0.8)) options.commit_limits.recent_write_period = 0s;
+  if (mechanisms.has_machines) draw_machines(random, options);
+}
+
+WorkloadOptions draw_workload_options(Random& random, const Mechanisms& mechanisms) {
   const auto draw_weight = [&] { return random.choose({0, 1, 1, 3}); };
   WorkloadOptions options{.client_count = random.choose({3, 4, 6, 8}),
                           .key_count = random.choose({1, 2, 4}),
                           .max_transaction_keys = random.choose({1, 2, 3, 5}),
                           .large_value_probability = random.choose({0.0, 0.0, 0.0, 0.05}),
-                          .outcome_key_probability = uses_outcome_keys ? 0.3 : 0,
+                          .outcome_key_probability = mechanisms.has_exactly_once ? 0.3 : 0,
+                          .has_expiring_outcomes = mechanisms.expires_outcomes,
                           .get_weight = random.choose({2, 6}),
                           .write_weight = random.choose({1, 4}),
                           .conditional_write_weight = 2 * draw_weight(),
@@ -146,86 +171,138 @@ void restart_after_quiet_epochs(Scenario& scenario, Random& random) {
   scenario.require_recovery();
 }
 
+// The clients and operators of one seed, and its phases.
+class SeedRun {
+ public:
+  SeedRun(Scenario& scenario, const Mechanisms& mechanisms, Random& random)
+      : scenario_(scenario),
+        cluster_(scenario.get_cluster()),
+        world_(scenario.get_world()),
+        mechanisms_(mechanisms),
+        random_(random) {
+    if (mechanisms.alters_cell) alterer_.emplace(scenario);
+    // The history checker cannot follow a restore of its keys.
+    if (mechanisms.has_exactly_once)
+      exactly_once_.emplace(scenario, draw_exactly_once_options(random, !mechanisms.has_history));
+    if (mechanisms.has_history)
+      workload_.emplace(cluster_, scenario.get_history(), draw_workload_options(random, mechanisms));
+    if (mechanisms.has_transactions) transactions_.emplace(scenario, draw_transaction_options(random));
+    injector_.emplace(cluster_, draw_fault_options(random));
+    if (mechanisms.changes_controllers) controller_operator_.emplace(scenario);
+    if (mechanisms.has_machines) machine_operator_.emplace(scenario);
+    if (mechanisms.splits_volumes) split_operator_.emplace(cluster_);
+    if (mechanisms.reads_feeds) feeds_.emplace(scenario);
+    if (mechanisms.adds_keyspaces) keyspace_operator_.emplace(scenario, mechanisms.has_history);
+    if (mechanisms.forces_recoveries) recovery_operator_.emplace(scenario);
+  }
+
+  void run_faults() {
+    world_.run_for(random_.choose<Duration>({4s, 7s, 7s, 14s}));
+    injector_->stop();
+    if (recovery_operator_) recovery_operator_->finish_recoveries();
+    if (mechanisms_.loses_last_site) lose_last_site(scenario_);
+    split_operator_.reset();
+    scenario_.heal_cluster();
+    if (controller_operator_) controller_operator_->finish_changes();
+    if (machine_operator_) machine_operator_->finish_changes();
+    // Recovery starts under load.
+    world_.run_for(1s);
+    if (workload_) workload_->stop();
+    if (transactions_) transactions_->stop();
+    if (exactly_once_) exactly_once_->stop();
+    if (keyspace_operator_) keyspace_operator_->stop();
+  }
+
+  void check_outcome() {
+    const bool does_wait = do_volumes_wait();
+    if (alterer_) alterer_->stop();
+    does_wait ? check_waiting_cluster() : check_recovered_cluster();
+    if (feeds_) feeds_->check_changes(!does_wait);
+    if (exactly_once_) exactly_once_->check_model();
+    if (does_wait && mechanisms_.accepts_loss) check_salvage();
+  }
+
+ private:
+  // Whether the faults may have exceeded what the cluster survives, and it indeed stays without redundancy.
+  bool do_volumes_wait() {
+    const bool may_wait = injector_->may_have_lost_data() || mechanisms_.loses_last_site ||
+                          (alterer_ && alterer_->has_altered_cell()) ||
+                          (recovery_operator_ && recovery_operator_->has_lost_keyspace());
+    if ((!may_wait && !recovery_operator_) ||
+        world_.run_until([&] { return cluster_.is_fully_redundant(); }, kFailoverTimeout))
+      return false;
+    return may_wait || has_forced_recovery_lost_data(cluster_.get_map());
+  }
+
+  void check_waiting_cluster() {
+    TWINSTORE_PROBE("sim.volumes_wait_for_a_destroyed_site");
+    scenario_.require_valid_answers();
+  }
+
+  void finish_changes() {
+    if (keyspace_operator_) keyspace_operator_->finish_changes();
+    if (alterer_) alterer_->repair_copies();
+  }
+
+  void check_recovered_cluster() {
+    finish_changes();
+    if (exactly_once_) {
+      // An unfinished restore refuses the commits with which require_recovery() tests progress.
+      scenario_.require_redundancy();
+      exactly_once_->require_final_answers();
+    }
+    scenario_.require_recovery();
+    if (feeds_) feeds_->require_complete_feeds();
+    if (!world_.get_violation() && random_.draw_chance(0.25)) {
+      inject_lasting_fault(cluster_, random_);
+      scenario_.require_progress(kFailoverTimeout);
+    } else if (!world_.get_violation() && random_.draw_chance(0.04)) {
+      restart_after_quiet_epochs(scenario_, random_);
+    }
+    scenario_.require_valid_history();
+  }
+
+  void check_salvage() {
+    const std::vector<std::string> intact_keys = salvage_volumes(scenario_);
+    finish_changes();
+    if (exactly_once_) exactly_once_->complete_failed_restores();
+    scenario_.require_recovery();
+    scenario_.require_valid_history(intact_keys);
+  }
+
+  Scenario& scenario_;
+  Cluster& cluster_;
+  World& world_;
+  const Mechanisms mechanisms_;
+  Random& random_;
+  std::optional<CellAlterer> alterer_;
+  std::optional<ExactlyOnceWorkload> exactly_once_;
+  std::optional<Workload> workload_;
+  std::optional<TransactionWorkload> transactions_;
+  std::optional<FaultInjector> injector_;
+  std::optional<ControllerOperator> controller_operator_;
+  std::optional<MachineOperator> machine_operator_;
+  std::optional<SplitOperator> split_operator_;
+  std::optional<FeedWorkload> feeds_;
+  std::optional<KeyspaceOperator> keyspace_operator_;
+  std::optional<RecoveryOperator> recovery_operator_;
+};
+
 }  // namespace
 
 SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   Random random(seed);
+  const Mechanisms mechanisms = choose_mechanisms(seed);
   ClusterOptions options = draw_cluster_options(random);
   options.trace_level = trace_level;
-  // The history checker cannot follow a restore of its keys, or a resend after its outcome has expired.
-  const bool has_exactly_once = seed >= kFirstExactlyOnceSeed;
-  const bool has_only_exactly_once = has_exactly_once && seed % 2 == 0;
-  if (has_exactly_once && seed % 4 == 0) {
-    options.timestamp_sample_interval = kShortHour;
-    options.disk.drops_expired_cells = true;
-  }
-  if (seed >= kFirstSerialReadSeed && seed % 7 == 0) options.disk.read_service_time = 10ms;
-  if (seed >= kFirstWitnessSeed && seed % 3 == 0) options.witness_count = 3;
-  if (seed >= kFirstWitnessSeed && seed % 3 == 1) options.spare_witness_count = 3;
-  // Small values then take the paths of large ones.
-  if (has_exactly_once && seed % 5 < 2) {
-    options.commit_limits.min_staged_bytes = random.choose<size_t>({2, 2, 1000});
-    options.commit_limits.max_unpaced_bytes = random.choose<size_t>({0, 8, SIZE_MAX});
-  }
-  // As on busy nodes.
-  if (seed % 4 == 3) options.commit_limits.max_partner_bytes = 0;
-  const bool has_transactions = seed >= kFirstTransactionSeed && !has_only_exactly_once;
-  // More reads are then stale.
-  if (has_transactions && random.draw_chance(0.8)) options.commit_limits.recent_write_period = 0s;
-  const bool has_machines = seed >= kFirstMachineSeed && seed % 11 < 3;
-  if (has_machines) draw_machines(random, options);
+  apply_mechanisms(mechanisms, random, options);
   Scenario scenario(options);
-  Cluster& cluster = scenario.get_cluster();
   World& world = scenario.get_world();
   world.trace("per site: {} nodes of {} disks, {} disk groups, {} copies", options.nodes_per_site,
               options.disks_per_node, options.groups_per_site, options.copies_per_site);
-
-  std::optional<ExactlyOnceWorkload> exactly_once;
-  if (has_exactly_once)
-    exactly_once.emplace(scenario, draw_exactly_once_options(random, has_only_exactly_once));
-  std::optional<Workload> workload;
-  if (!has_only_exactly_once)
-    workload.emplace(cluster, scenario.get_history(), draw_workload_options(random, has_exactly_once));
-  std::optional<TransactionWorkload> transactions;
-  if (has_transactions) transactions.emplace(scenario, draw_transaction_options(random));
-  FaultInjector injector(cluster, draw_fault_options(random));
-  std::optional<ControllerOperator> controller_operator;
-  if (options.spare_witness_count > 0) controller_operator.emplace(scenario);
-  std::optional<MachineOperator> machine_operator;
-  if (has_machines) machine_operator.emplace(scenario);
-  std::optional<SplitOperator> split_operator;
-  if (seed >= kFirstSplitSeed && seed / 4 % 2 == 0) split_operator.emplace(cluster);
-  world.run_for(random.choose<Duration>({4s, 7s, 7s, 14s}));
-  injector.stop();
-  split_operator.reset();
-  scenario.heal_cluster();
-  if (controller_operator) controller_operator->finish_changes();
-  if (machine_operator) machine_operator->finish_changes();
-  // Recovery starts under load.
-  world.run_for(1s);
-  if (workload) workload->stop();
-  if (transactions) transactions->stop();
-  if (exactly_once) exactly_once->stop();
-  if (injector.may_have_lost_data() &&
-      !world.run_until([&] { return cluster.is_fully_redundant(); }, kFailoverTimeout)) {
-    TWINSTORE_PROBE("sim.volumes_wait_for_a_destroyed_site");
-    scenario.require_valid_answers();
-  } else {
-    if (exactly_once) {
-      // An unfinished restore refuses the commits with which require_recovery() tests progress.
-      scenario.require_redundancy();
-      exactly_once->require_final_answers();
-    }
-    scenario.require_recovery();
-    if (!world.get_violation() && random.draw_chance(0.25)) {
-      inject_lasting_fault(cluster, random);
-      scenario.require_progress(kFailoverTimeout);
-    } else if (!world.get_violation() && random.draw_chance(0.04)) {
-      restart_after_quiet_epochs(scenario, random);
-    }
-    scenario.require_valid_history();
-  }
-  if (exactly_once) exactly_once->check_model();
+  SeedRun run(scenario, mechanisms, random);
+  run.run_faults();
+  run.check_outcome();
 
   const auto is_committed = [](const Operation& operation) {
     return operation.kind == Operation::Kind::kCommit && operation.outcome == Operation::Outcome::kSucceeded;

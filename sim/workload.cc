@@ -57,7 +57,7 @@ void Workload::start_call(RecordingClient& client) {
   if (is_chosen(options_.conditional_write_weight)) return write_conditionally(client);
   if (is_chosen(options_.transfer_weight)) return transfer_amount(client);
   if (is_chosen(options_.scan_weight)) return check_account_total(client);
-  if (is_chosen(options_.write_weight) || requests_.empty()) return write_keys(client, {});
+  if (is_chosen(options_.write_weight) || requests_.empty() || options_.has_expiring_outcomes) return write_keys(client, {});
   if (is_chosen(options_.resend_weight)) return resend_request(client);
   check_stored_outcome(client);
 }
@@ -146,7 +146,7 @@ void Workload::send_commit(RecordingClient& client, v1::CommitRequest request) {
                     finished_ids_.insert(request.transaction_id());
                   } else if (is_final_refusal(response.error())) {
                     world_.report_violation("api: a valid request was refused: {}", response.error().message);
-                  } else if (!is_stopped_ && random_.draw_chance(0.4)) {
+                  } else if (!is_stopped_ && !options_.has_expiring_outcomes && random_.draw_chance(0.4)) {
                     return send_commit(client, request);
                   }
                   schedule_call(client);

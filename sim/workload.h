@@ -18,6 +18,8 @@ struct WorkloadOptions {
   double large_value_probability = 0;
   // Of a transaction that has an outcome key.
   double outcome_key_probability = 0;
+  // If set, no transaction is sent again or looked up later, since its outcome may have expired.
+  bool has_expiring_outcomes = false;
 
   // Relative frequencies.
   int get_weight = 6;

@@ -1,4 +1,4 @@
-add_twinstore_test(sim twinstore_sim twinstore_etcd)
+add_twinstore_test(sim twinstore_sim)
 
 foreach(first_seed 1 101 201 301 401)
   add_test(NAME SimulatorSeeds.From${first_seed}

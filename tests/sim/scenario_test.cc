@@ -112,19 +112,8 @@ bool ScenarioTest::declare_disk_lost(DiskId disk) {
 
 Result<v1::ChangeResponse> ScenarioTest::accept_loss(const std::string& disk_name) {
   Client& client = get_cluster().add_client(kNorth);
-  v1::AcceptLossRequest request;
-  request.add_volumes(1);
-  request.set_disk(disk_name);
-  const auto send_request = [&] {
-    return get_scenario().wait_for_call<v1::ChangeResponse>(
-        [&](auto done) { client.call_admin<v1::ChangeResponse>("AcceptLoss", request, {}, done); });
-  };
-  request.set_is_dry_run(true);
-  Result<v1::ChangeResponse> evidence = send_request();
-  if (!evidence) return evidence;
-  request.set_is_dry_run(false);
-  request.set_confirmation_code(evidence->confirmation_code());
-  return send_request();
+  return get_scenario().wait_for_call<v1::ChangeResponse>(
+      [&](auto done) { sim::accept_loss(client, 1, disk_name, done); });
 }
 
 std::shared_ptr<const int> ScenarioTest::count_messages(std::function<bool(const Message&)> selector) {
