@@ -79,7 +79,8 @@ void FeedWorkload::require_complete_feeds() {
   for (const LoggedCommit& commit : scenario_.get_cluster().get_checker().list_commits())
     last_version = std::max(last_version, commit.version);
   const auto is_complete = [&](const Feed& feed) {
-    return feed.has_expired || (feed.is_caught_up && feed.model.complete_version >= last_version);
+    return feed.has_expired ||
+           (feed.is_caught_up && std::max(feed.model.start_version, feed.model.complete_version) >= last_version);
   };
   if (!scenario_.require_by_polling(
           "a feed did not catch up", [&] { return std::ranges::all_of(feeds_, is_complete); },

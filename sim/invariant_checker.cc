@@ -279,11 +279,13 @@ std::vector<LoggedCommit> InvariantChecker::list_commits() const {
   std::vector<LoggedCommit> commits;
   for (const auto& [id, logged] : records_) {
     const VolumeHistory& history = volumes_.at(id.first).history;
-    // The start of an activated epoch has committed, even if no later entry says so.
+    // The start of an activated epoch has committed, even if no later entry says so. After a forced
+    // recovery, the map may count an epoch as activated that never started.
     const Epoch epoch = map_.get_volume(id.first).activated_epoch();
     const auto [record_epoch, index] = logged.position;
     if (discarded_records_.contains(id) || !history.can_commit(logged.position) ||
-        (record_epoch < epoch && history.get_ancestor({epoch, index}, index) != logged.position))
+        (record_epoch < epoch && history.has_epoch(epoch) &&
+         history.get_ancestor({epoch, index}, index) != logged.position))
       continue;
     LoggedCommit& commit = commits.emplace_back(logged.time, id.second, logged.record.transaction_id());
     for (const wire::CommitRecord::Part& part : logged.record.parts()) {

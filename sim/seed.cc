@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/disk_history.h"
 #include "common/check.h"
 #include "replication/lineage.h"
 #include "sim/cell_alterer.h"
@@ -153,8 +154,8 @@ void inject_lasting_fault(Cluster& cluster, Random& random) {
     cluster.cut_power(kWitness);
     for (const NodeId node : cluster.list_machine_nodes(peers.front())) cluster.cut_power(node);
   }
-  // With three witnesses, any one of them may fail as well.
-  if (cluster.get_options().witness_count == 3 && kind != 6) {
+  // With three witnesses that no operator has changed, any one of them may fail as well.
+  if (cluster.get_options().witness_count == 3 && cluster.get_options().spare_witness_count == 0 && kind != 6) {
     TWINSTORE_PROBE("sim.lose_witness_and_site");
     const PeerId leader = cluster.get_metadata().get_leader();
     cluster.cut_power(leader >= kWitness ? leader : kWitness);
@@ -231,7 +232,10 @@ class SeedRun {
     if ((!may_wait && !recovery_operator_) ||
         world_.run_until([&] { return cluster_.is_fully_redundant(); }, kFailoverTimeout))
       return false;
-    return may_wait || has_forced_recovery_lost_data(cluster_.get_map());
+    // A forced recovery cannot tell whether a lost epoch committed entries on a destroyed disk.
+    return may_wait || std::ranges::any_of(cluster_.get_map().get_disks(), [](const auto& entry) {
+             return entry.second.lost_before_revision() != 0 || has_absent_data(entry.second);
+           });
   }
 
   void check_waiting_cluster() {

@@ -23,6 +23,7 @@ class VolumeHistory {
   bool add_committed(LogPosition position);
   // Whether `position` is on the same branch as every committed entry.
   [[nodiscard]] bool can_commit(LogPosition position) const;
+  [[nodiscard]] bool has_epoch(Epoch epoch) const { return starts_.contains(epoch); }
   [[nodiscard]] LogPosition get_committed() const { return committed_; }
 
   // The first committed index that is in neither the cells nor the log of `volume` in `image`.

@@ -55,6 +55,22 @@ TEST(OutlinePlanner, MergesLostRestoresOnceAndKeepsLaterOnes) {
   EXPECT_EQ(map.get_settings().restores(0).begin_version(), 100);
 }
 
+// The first recovery may have merged the same outline, and its lost revisions may have used the next epochs.
+TEST(OutlinePlanner, LostVolumeGetsAnEpochAboveThoseOfEveryEarlierRecovery) {
+  wire::MapUpdate lost_map = make_map_update(9, 8);
+  wire::KeyspaceInfo& keyspace = *lost_map.mutable_settings()->add_keyspaces();
+  keyspace.set_first_volume(1);
+  keyspace.set_volume_count(1);
+  lost_map.add_volumes()->set_id(1);
+  ClusterMap first = make_map(make_map_update(4 * kMinGenerationGap, 5));
+  wire::MapUpdate recovered = make_map_update(8 * kMinGenerationGap, 5);
+  recovered.mutable_disks(0)->set_inventory_revision(first.get_revision());
+  ClusterMap second = make_map(recovered);
+  ASSERT_TRUE(merge_outline(first, lost_map));
+  ASSERT_TRUE(merge_outline(second, lost_map));
+  EXPECT_TRUE(is_of_earlier_generation(second.get_volume(1), first.get_volume(1).config().epoch() + 1));
+}
+
 TEST(OutlinePlanner, AddedDiskOfARemovedNodeIsRemoved) {
   wire::MapUpdate recovered = make_map_update(kMinGenerationGap, 5);
   wire::MapUpdate lost_map = make_map_update(9, 8);

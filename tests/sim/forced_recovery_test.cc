@@ -291,6 +291,25 @@ TEST_P(ForcedRecoveryTest, CopiesOnRepairedDisksCountAsCurrent) {
   EXPECT_EQ(read_value().text(), "revoked");
 }
 
+TEST_P(ForcedRecoveryTest, PartialCopiesOnRepairedDisksLeaveTheMapUnchanged) {
+  write_to_rebuilt_copies();
+  for (const DiskId disk : rebuilt_disks) {
+    DiskImage image = get_cluster().get_disk(disk).get_image();
+    image.uuid += "-repaired";
+    image.cells = {};
+    auto& entries = image.logs.at(1).entries;
+    entries.erase(entries.begin(), std::prev(entries.end()));
+    get_cluster().get_disk(disk).restore_image(image);
+  }
+  start_peers(get_cluster().list_nodes(kNorth));
+  expect_volume_waits();
+  const Epoch epoch = get_volume().config().epoch();
+  run_for(5s);
+  EXPECT_EQ(get_volume().config().epoch(), epoch);
+  for (const DiskId disk : rebuilt_disks) EXPECT_TRUE(declare_disk_lost(disk));
+  end_without_recovery();
+}
+
 TEST_P(ForcedRecoveryTest, RecoversFromCurrentCopiesIfAllKnownMembersAreLost) {
   const DiskId south_member = get_south_member();
   write_to_rebuilt_copies();
