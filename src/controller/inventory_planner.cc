@@ -22,19 +22,28 @@ bool is_lost_epoch(const wire::VolumeInfo& volume, Epoch epoch) {
          std::ranges::none_of(volume.history(), is_known);
 }
 
-// An entry of `lost_epoch` follows all that earlier configurations committed, and those of later generations
+// Whether the reported inventory is not that of the data which the disk had at the forced recovery.
+bool is_inventory_awaited(const wire::DiskInfo& disk) {
+  return locate_data(disk, disk.inventory_revision()) == DataLocation::kAbsent;
+}
+
+// An entry of a lost epoch follows all that earlier configurations committed, and those of later generations
 // commit nothing while an inventory is awaited. So recovery needs the evidence of neither. This makes their
 // members stale copies, and starts a configuration with only `disk`, to which the planner adds members.
-void supersede_configs(const ClusterMap& map, const wire::DiskInfo& disk, Epoch lost_epoch,
-                       wire::VolumeInfo& row) {
+void supersede_configs(const ClusterMap& map, const wire::DiskInfo& disk,
+                       const wire::DiskInventory::Copy& copy, wire::VolumeInfo& row) {
+  const Epoch lost_epoch = copy.last_epoch();
   const auto is_superseded = [&](const wire::VolumeConfig& config) {
     const bool has_awaited_disk = config.revision() >= disk.inventory_revision() &&
                                   is_of_earlier_generation(map.get_volume(row.id()), config.epoch());
     return (config.epoch() < lost_epoch || has_awaited_disk) && !config.members().empty();
   };
+  // An awaited inventory is recorded in every revision. Partial copies count as outdated, so two of them
+  // would replace each other's configuration without end.
+  const bool may_replace_members = copy.is_full() || !is_inventory_awaited(disk);
   // The planner creates such a configuration while the disks with lost epochs are down.
   const auto has_only_outdated_members = [&](const wire::VolumeConfig& config) {
-    return !is_of_earlier_generation(row, config.epoch()) &&
+    return may_replace_members && !is_of_earlier_generation(row, config.epoch()) &&
            std::ranges::none_of(config.members(), [&](const wire::Member& member) {
              return member.disk() == disk.id() || member.last_full_epoch() >= lost_epoch;
            });
@@ -90,7 +99,7 @@ std::set<VolumeId> record_inventory(const ClusterMap& map, const wire::DiskInfo&
     if (volume == nullptr || volume->forced_recovery_revision() == 0) continue;
     wire::VolumeInfo& row = rows.try_emplace(copy.volume(), *volume).first->second;
     if (is_lost_epoch(row, copy.last_epoch())) {
-      supersede_configs(map, disk, copy.last_epoch(), row);
+      supersede_configs(map, disk, copy, row);
       record_copy(disk.id(), copy, row);
     } else if (copy.last_epoch() == 0 && row.activated_epoch() != 0) {
       // A full copy is deleted only after a later epoch is activated.
@@ -134,7 +143,7 @@ std::optional<wire::MapUpdate> plan_inventories(const ClusterMap& map, const Clu
       continue;
     }
     std::set<VolumeId> unknown_on_disk = record_inventory(map, disk, report->inventory(), rows);
-    if (locate_data(disk, disk.inventory_revision()) == DataLocation::kAbsent) continue;
+    if (is_inventory_awaited(disk)) continue;
     (*update.add_disks() = disk).clear_inventory_revision();
     unknown_volumes.merge(unknown_on_disk);
   }
