@@ -11,7 +11,7 @@ class IntactValueFinder;
 
 // Fetches the damaged values of this node's disks from the other copies of their volumes, and answers the
 // same requests of other nodes. A value's checksum covers its version, so any copy may supply it, even an
-// outdated one.
+// outdated one. The other site is asked only if this one does not supply it.
 class ValueRepairer {
  public:
   // Returns null if the disk has no copy of the volume.
@@ -30,10 +30,15 @@ class ValueRepairer {
     // The disks whose replies are expected, and those that have replied without the value.
     std::set<DiskId> awaited_disks;
     std::set<DiskId> lacking_disks;
+    // Those of the other site, which have not been asked yet.
+    std::set<DiskId> remote_disks;
     Time expiry{};
   };
 
   void send_requests(DiskId disk, DiskStore& store);
+  // Asks the reachable ones of `sources` for the value that `disk` lacks.
+  void request_value(DiskId disk, const DamagedValue& value, const std::set<DiskId>& sources, Fetch& fetch);
+  void request_remote_value(DiskId disk, const DamagedValue& value, Fetch& fetch);
   void handle_request(NodeId sender, wire::ValueRepair request);
   // Whether each copy of `volume` has replied to `fetch` without the value, or was declared lost. The reply
   // of a disk that was emptied or rolled back says nothing about its earlier data.

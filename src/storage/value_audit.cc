@@ -73,7 +73,8 @@ ValueAudit::ValueAudit(AsyncExecutor& executor, const std::shared_ptr<ThreadPool
 
 void ValueAudit::advance_audit() {
   DamagedValueSet& damage = database_->get_values().get_damage();
-  if (!is_pass_running_ && (damage.take_audit_request() || (is_verified_ && !damage.is_empty()))) {
+  const bool has_recent_damage = damage.take_recent_damage();
+  if (!is_pass_running_ && (damage.take_audit_request() || (is_verified_ && has_recent_damage))) {
     set_verified(false);
     start_pass();
   }

@@ -34,6 +34,7 @@ bool DamagedValueSet::try_add_finding(const ValueFinding& finding, bool is_await
   const auto [item, is_new] = entries_.try_emplace(value, Entry{.finding_time = now});
   Entry& entry = item->second;
   entry.extent = finding.extent;
+  has_recent_damage_ = true;
   if (is_new) set_due_time(value, entry, now);
   if (is_awaited && !entry.first_read_time) {
     entry.first_read_time = now;
@@ -148,6 +149,11 @@ std::vector<ValueFinding> DamagedValueSet::take_next_findings(size_t max_count) 
 void DamagedValueSet::request_audit() {
   const std::lock_guard lock(mutex_);
   is_audit_requested_ = true;
+}
+
+bool DamagedValueSet::take_recent_damage() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(has_recent_damage_, !entries_.empty());
 }
 
 bool DamagedValueSet::take_audit_request() {

@@ -56,6 +56,8 @@ class DamagedValueSet {
   void request_audit();
   // Whether that was so since the last true result, and the set has room for them.
   bool take_audit_request();
+  // Whether the set has had an entry since the previous call, however briefly.
+  bool take_recent_damage();
 
  private:
   struct Entry {
@@ -81,6 +83,7 @@ class DamagedValueSet {
   std::set<DamagedValue> lost_values_;
   uint64_t removal_count_ = 0;
   bool is_audit_requested_ = false;
+  bool has_recent_damage_ = false;
 };
 
 }  // namespace twinstore

@@ -87,6 +87,14 @@ TEST_F(ValueDamageTest, ReadWaitsForTheRepair) {
   EXPECT_TRUE(scan_cells({.space = kSpace}) == cells_);
 }
 
+TEST_F(ValueDamageTest, FindingThatIsRepairedAtOnceStillStartsTheVerification) {
+  damage_second_value();
+  flip_bit(path_, kValueBytes * 5 / 2);
+  get_store().read(kSpace, "b", WorkClass::kCounter, [](const CellValue&) {});
+  repair_values(1);
+  EXPECT_THAT(wait_for_repair_requests(1), ElementsAre("c"));
+}
+
 TEST_F(ValueDamageTest, UnrepairedValueReadsAsItsPlaceholderAndOthersAreServed) {
   damage_second_value();
   CellMap scanned = scan_cells({.space = kSpace});
