@@ -31,13 +31,15 @@ CellAlterer::CellAlterer(Scenario& scenario)
       cluster_(scenario.get_cluster()),
       world_(scenario.get_world()),
       client_(cluster_.add_client(kNorth)),
-      key_(world_.get_random().choose(cluster_.get_options().keyspaces).name + std::string(kAlteredKeySuffix)) {
+      key_(world_.get_random().choose(cluster_.get_options().keyspaces).name +
+           std::string(kAlteredKeySuffix)) {
   v1::CommitRequest request;
   request.set_transaction_id("altered");
   add_put(request, key_, std::string(kText));
   const auto try_to_write = [&] {
     const auto start_call = [&](auto done) { client_.commit(request, {}, done); };
-    version_ = scenario.wait_for_call<v1::CommitResponse>(start_call).value_or(v1::CommitResponse()).version();
+    version_ =
+        scenario.wait_for_call<v1::CommitResponse>(start_call).value_or(v1::CommitResponse()).version();
     return version_ != 0;
   };
   scenario.require_by_polling("the record to alter was not written", try_to_write, kFailoverTimeout);
@@ -54,7 +56,8 @@ const wire::VolumeInfo& CellAlterer::get_volume() const {
 
 void CellAlterer::try_to_alter_cell() {
   Disk& disk = cluster_.get_disk(world_.get_random().choose(get_volume().config().members()).disk());
-  const VolumeCells* stored = disk.is_open() ? disk.get_visible_cells().find_volume(get_volume().id()) : nullptr;
+  const VolumeCells* stored =
+      disk.is_open() ? disk.get_visible_cells().find_volume(get_volume().id()) : nullptr;
   if (stored == nullptr || stored->generations.size() != 1) return;
   const Cells& cells = stored->generations.begin()->second;
   const auto cell = cells.find(key_);
@@ -68,8 +71,9 @@ void CellAlterer::try_to_alter_cell() {
 bool CellAlterer::holds_altered_cell(DiskId id) const {
   const Disk& disk = cluster_.get_disk(id);
   const CellTable& table = disk.is_open() ? disk.get_visible_cells() : disk.get_image().cells;
-  return std::ranges::any_of(table.get_volumes(),
-                             [&](const auto& entry) { return count_cells(*entry.second, key_, altered_cell_) > 0; });
+  return std::ranges::any_of(table.get_volumes(), [&](const auto& entry) {
+    return count_cells(*entry.second, key_, altered_cell_) > 0;
+  });
 }
 
 void CellAlterer::read_record() {
@@ -84,12 +88,13 @@ void CellAlterer::read_record() {
   if (is_outvoted_) TWINSTORE_PROBE("sim.read_outvoted_record");
   v1::GetRequest request;
   request.add_keys(key_);
-  client_.get(request, {.timeout = 1s}, [this, is_strict = is_outvoted_](const Result<v1::GetResponse>& response) {
-    // A restore may write the wrong value that a backup has read, under a new version.
-    if (is_strict && response && response->records(0).version() == version_ &&
-        response->records(0).value().text() != kText)
-      world_.report_violation("outvoted: a read of {} returned the value of an outvoted copy", key_);
-  });
+  client_.get(
+      request, {.timeout = 1s}, [this, is_strict = is_outvoted_](const Result<v1::GetResponse>& response) {
+        // A restore may write the wrong value that a backup has read, under a new version.
+        if (is_strict && response && response->records(0).version() == version_ &&
+            response->records(0).value().text() != kText)
+          world_.report_violation("outvoted: a read of {} returned the value of an outvoted copy", key_);
+      });
 }
 
 std::vector<DiskId> CellAlterer::list_wrong_members() const {
@@ -102,7 +107,8 @@ std::vector<DiskId> CellAlterer::list_wrong_members() const {
   if (disks.empty() || std::cmp_equal(disks.size(), volume.config().members_size())) return {};
   // The altered cell may have been copied to a majority.
   const auto& marked = volume.last_scrub().mismatched_disks();
-  return volume.last_scrub().has_majority() && !marked.empty() ? std::vector(marked.begin(), marked.end()) : disks;
+  return volume.last_scrub().has_majority() && !marked.empty() ? std::vector(marked.begin(), marked.end())
+                                                               : disks;
 }
 
 void CellAlterer::repair_copies() {
@@ -119,7 +125,8 @@ void CellAlterer::repair_copies() {
     for (const DiskId disk : disks) cluster_.get_disk(disk).wipe();
     return false;
   };
-  scenario_.require_by_polling("differing copies were not found and rebuilt", repair_step, 2 * kRecoveryTimeout);
+  scenario_.require_by_polling("differing copies were not found and rebuilt", repair_step,
+                               2 * kRecoveryTimeout);
 }
 
 }  // namespace twinstore::sim

@@ -44,8 +44,9 @@ void FeedWorkload::read_page(Feed& feed) {
   const CallOptions options{.priority = random.choose({WorkClass::kCounter, WorkClass::kBatch}),
                             .timeout = random.choose<Duration>({300ms, 3s})};
   random.choose(clients_)->read_changes(
-      request, options,
-      lifetime_.bind([this, &feed](const Result<v1::ReadChangesResponse>& page) { handle_page(feed, page); }));
+      request, options, lifetime_.bind([this, &feed](const Result<v1::ReadChangesResponse>& page) {
+        handle_page(feed, page);
+      }));
 }
 
 void FeedWorkload::handle_page(Feed& feed, const Result<v1::ReadChangesResponse>& page) {
@@ -79,8 +80,8 @@ void FeedWorkload::require_complete_feeds() {
   for (const LoggedCommit& commit : scenario_.get_cluster().get_checker().list_commits())
     last_version = std::max(last_version, commit.version);
   const auto is_complete = [&](const Feed& feed) {
-    return feed.has_expired ||
-           (feed.is_caught_up && std::max(feed.model.start_version, feed.model.complete_version) >= last_version);
+    return feed.has_expired || (feed.is_caught_up && std::max(feed.model.start_version,
+                                                              feed.model.complete_version) >= last_version);
   };
   if (!scenario_.require_by_polling(
           "a feed did not catch up", [&] { return std::ranges::all_of(feeds_, is_complete); },
@@ -103,7 +104,8 @@ void FeedWorkload::require_stored_records(const Feed& feed) {
           [&](auto done) { clients_.front()->get(request, {}, std::move(done)); });
       return stored.has_value();
     };
-    if (!scenario_.require_by_polling("a key of a feed cannot be read", try_to_read, kFailoverTimeout)) return;
+    if (!scenario_.require_by_polling("a key of a feed cannot be read", try_to_read, kFailoverTimeout))
+      return;
     if (stored->records(0).SerializeAsString() == record.SerializeAsString()) continue;
     world_.report_violation("feed: the last change gives {{{:.200}}}, and the stored record is {{{:.200}}}",
                             record.ShortDebugString(), stored->records(0).ShortDebugString());
@@ -121,7 +123,8 @@ void FeedWorkload::check_changes(bool are_commits_decided) {
     const auto report_count = [&](const ChangeId& change) {
       const auto& [version, transaction_id, key, mutation] = change;
       world_.report_violation(
-          "feed: \"{}\" has {} changes \"{:.100}\" of {} by transaction {} at version {}, and the logs have {}",
+          "feed: \"{}\" has {} changes \"{:.100}\" of {} by transaction {} at version {}, and the logs have "
+          "{}",
           feed.prefix, feed.change_counts[change], mutation, key, transaction_id, version,
           logged_counts[change]);
     };

@@ -40,7 +40,8 @@ void KeyspaceOperator::schedule_step() {
 
 void KeyspaceOperator::send_addition(const v1::AddKeyspaceRequest& request) {
   client_.get_client().call_admin<v1::ChangeResponse>(
-      "AddKeyspace", request, {}, [&world = scenario_.get_world()](const Result<v1::ChangeResponse>& response) {
+      "AddKeyspace", request, {},
+      [&world = scenario_.get_world()](const Result<v1::ChangeResponse>& response) {
         world.trace("AddKeyspace: {}", response ? response->description() : response.error().message);
       });
 }
@@ -52,7 +53,8 @@ void KeyspaceOperator::transfer_amount() {
   request.set_transaction_id(fmt::format("added{}", ++transfer_count_));
   const int64_t amount = random_.draw_integer(1, 1'000'000);
   add_increment(request, key, amount);
-  add_increment(request, random_.choose(scenario_.get_cluster().get_options().keyspaces).name + "/a0", -amount);
+  add_increment(request, random_.choose(scenario_.get_cluster().get_options().keyspaces).name + "/a0",
+                -amount);
   client_.commit(request, {.timeout = 1s}, [](const auto&) {});
 }
 

@@ -100,7 +100,8 @@ void LossOperator::declare_destroyed_data() {
     add_destroyed_members(volume.config());
     std::ranges::for_each(volume.history(), add_destroyed_members);
   }
-  for (const DiskId disk : list_disks_awaited_by_forced_recovery(map)) names.push_back(map.get_disk(disk).name());
+  for (const DiskId disk : list_disks_awaited_by_forced_recovery(map))
+    names.push_back(map.get_disk(disk).name());
   if (names.empty()) return;
   TWINSTORE_PROBE("sim.operator_declares_data_lost");
   is_calling_ = true;

@@ -111,9 +111,10 @@ void RecoveryOperator::store_map(const Recovery& recovery) {
   // A higher generation fences the controllers of this one.
   if (recovery.generation < get_generation(cluster_.get_map().get_settings())) return;
   // The Cluster has started a process for each added node, and cannot give its id to another.
-  const auto base_entry = std::find_if(maps_.find(recovery.base_revision), maps_.end(), [&](const auto& entry) {
-    return std::cmp_equal(entry.second.nodes_size(), cluster_.get_map().get_nodes().size());
-  });
+  const auto base_entry =
+      std::find_if(maps_.find(recovery.base_revision), maps_.end(), [&](const auto& entry) {
+        return std::cmp_equal(entry.second.nodes_size(), cluster_.get_map().get_nodes().size());
+      });
   ClusterMap base;
   TWINSTORE_CHECK(base.apply(base_entry->second));
   if (base.get_revision() < cluster_.get_map().get_revision()) TWINSTORE_PROBE("sim.lose_map_revisions");

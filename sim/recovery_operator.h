@@ -7,8 +7,8 @@
 namespace twinstore::sim {
 
 // Runs `controller recover` amid faults, also twice at once. Each recovery reaches some nodes, and continues
-// from the latest map that those have, so it loses the revisions that only others have seen. The former quorum
-// goes on until the new map is stored. It must outlive the simulation's last event.
+// from the latest map that those have, so it loses the revisions that only others have seen. The former
+// quorum goes on until the new map is stored. It must outlive the simulation's last event.
 class RecoveryOperator {
  public:
   explicit RecoveryOperator(Scenario& scenario);

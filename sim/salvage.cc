@@ -16,14 +16,16 @@ void declare_absent_data_lost(Scenario& scenario, Client& client) {
     if (disk.state() == wire::DISK_STATE_UP && has_absent_data(disk)) names.push_back(disk.name());
   }
   if (names.empty()) return;
-  const auto response = scenario.wait_for_call<v1::ChangeResponse>([&](auto done) { declare_lost(client, names, done); });
-  scenario.get_world().trace("DeclareLost: {}", response ? response->description() : response.error().message);
+  const auto response =
+      scenario.wait_for_call<v1::ChangeResponse>([&](auto done) { declare_lost(client, names, done); });
+  scenario.get_world().trace("DeclareLost: {}",
+                             response ? response->description() : response.error().message);
 }
 
 // Returns whether the cluster accepted it.
 bool try_to_accept_loss(Scenario& scenario, Client& client, VolumeId volume) {
-  const auto response = scenario.wait_for_call<v1::ChangeResponse>(
-      [&](auto done) { accept_loss(client, volume, "", done); });
+  const auto response =
+      scenario.wait_for_call<v1::ChangeResponse>([&](auto done) { accept_loss(client, volume, "", done); });
   scenario.get_world().trace("AcceptLoss: {}", response ? response->description() : response.error().message);
   return response.has_value();
 }
@@ -71,7 +73,7 @@ std::vector<std::string> list_intact_keys(Scenario& scenario, const std::vector<
     };
     const VolumeId id = map.find_key_volume(key);
     if (id == 0 || std::ranges::any_of(map.get_commit_logs(),
-                                   [&](const auto& entry) { return has_write_in(entry.second); }))
+                                       [&](const auto& entry) { return has_write_in(entry.second); }))
       return true;
     const wire::VolumeInfo& volume = map.get_volume(id);
     return has_write_in(volume) && acknowledged[key] <= volume.lost_period().end_micros();

@@ -155,7 +155,8 @@ void inject_lasting_fault(Cluster& cluster, Random& random) {
     for (const NodeId node : cluster.list_machine_nodes(peers.front())) cluster.cut_power(node);
   }
   // With three witnesses that no operator has changed, any one of them may fail as well.
-  if (cluster.get_options().witness_count == 3 && cluster.get_options().spare_witness_count == 0 && kind != 6) {
+  if (cluster.get_options().witness_count == 3 && cluster.get_options().spare_witness_count == 0 &&
+      kind != 6) {
     TWINSTORE_PROBE("sim.lose_witness_and_site");
     const PeerId leader = cluster.get_metadata().get_leader();
     cluster.cut_power(leader >= kWitness ? leader : kWitness);

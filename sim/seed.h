@@ -22,7 +22,8 @@ inline constexpr uint64_t kFirstIndependentSeed = 20'000'000;
 // Of ClusterOptions::seed, which a random seed draws and a scripted test sets.
 inline constexpr uint64_t kFirstBulkLoadSeed = 9'000'000;
 
-// In two of three clusters from kFirstBulkLoadSeed on, half of the requests are bulk loads. A resend may differ.
+// In two of three clusters from kFirstBulkLoadSeed on, half of the requests are bulk loads. A resend may
+// differ.
 inline bool draw_bulk_load(uint64_t seed, Random& random) {
   return seed >= kFirstBulkLoadSeed && seed % 3 != 0 && random.draw_chance(0.5);
 }

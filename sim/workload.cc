@@ -57,7 +57,8 @@ void Workload::start_call(RecordingClient& client) {
   if (is_chosen(options_.conditional_write_weight)) return write_conditionally(client);
   if (is_chosen(options_.transfer_weight)) return transfer_amount(client);
   if (is_chosen(options_.scan_weight)) return check_account_total(client);
-  if (is_chosen(options_.write_weight) || requests_.empty() || options_.has_expiring_outcomes) return write_keys(client, {});
+  if (is_chosen(options_.write_weight) || requests_.empty() || options_.has_expiring_outcomes)
+    return write_keys(client, {});
   if (is_chosen(options_.resend_weight)) return resend_request(client);
   check_stored_outcome(client);
 }

@@ -127,8 +127,10 @@ void ValueRepairer::send_message(NodeId node, wire::ValueRepair repair) const {
   wire::PeerMessage message;
   *message.mutable_value_repair() = std::move(repair);
   if (!has_value) return context_.transport.send(node, lane, message);
-  const LinkScheduler::Route route{
-      .receiver = node, .lane = lane, .priority = kWorkClass, .deadline = context_.runtime.now() + kReplyTimeout};
+  const LinkScheduler::Route route{.receiver = node,
+                                   .lane = lane,
+                                   .priority = kWorkClass,
+                                   .deadline = context_.runtime.now() + kReplyTimeout};
   if (!context_.in_flight.contains(id) && context_.link.has_room(route, message))
     context_.link.send_message(route, {&id, 1}, message);
 }
