@@ -160,7 +160,8 @@ void merge_volumes(const ClusterMap& map, const wire::MapUpdate& outline, Revisi
     for (const wire::VolumeConfig& config : volume.history()) merge_first_absent_version(config, row);
     // The volume may have had writes, so an empty copy is no evidence.
     row.set_activated_epoch(std::max<Epoch>(row.activated_epoch(), 1));
-    *row.mutable_config() = make_single_member_config(map, disk, recovery_revision + kMinGenerationGap);
+    // `recovery_revision` may be that of an earlier generation, which has then used the epochs after it.
+    *row.mutable_config() = make_single_member_config(map, disk, map.get_revision() + kMinGenerationGap);
     if (row.has_origin()) inherit_copies(map, update, row);
   }
 }
