@@ -357,6 +357,9 @@ void InvariantChecker::check_map_update(const wire::MapUpdate& update) {
     // After a forced recovery, a split may reuse the id of a child that no node has seen.
     if (volume.origin().revision() == update.revision() && volume.origin().epoch() == volume.config().epoch())
       inherit_history(volume.origin().parent(), volume.id());
+    // So may a new keyspace.
+    if (!volume.has_origin() && volume.config().epoch() == update.revision() && volume.history().empty())
+      volumes_.erase(volume.id());
   }
   const bool has_altered_cell = std::ranges::any_of(disks_, &Disk::has_altered_cell);
   for (const wire::VolumeInfo& volume : update.volumes()) {

@@ -29,6 +29,13 @@ set_tests_properties(SimulatorSeeds.From8000000 PROPERTIES COST 20)
 add_test(NAME SimulatorSeeds.From8500000 COMMAND twinstore-sim run --first-seed 8500000 --seeds 33 --jobs 1)
 set_tests_properties(SimulatorSeeds.From8500000 PROPERTIES COST 20)
 
+# From kFirstIndependentSeed.
+foreach(first_seed 20000000 20000030 20000060)
+  add_test(NAME SimulatorSeeds.From${first_seed}
+           COMMAND twinstore-sim run --first-seed ${first_seed} --seeds 30 --jobs 1)
+  set_tests_properties(SimulatorSeeds.From${first_seed} PROPERTIES COST 20)
+endforeach()
+
 add_test(NAME PlantedBugs.MatchTheSource COMMAND python3 ${PROJECT_SOURCE_DIR}/sim/plant_bugs.py --check)
 
 # Every seed that has ever failed. journal/bugs/simulator-bugs.md tells why.
