@@ -440,6 +440,18 @@ void add_value_findings(const ClusterMap& map, const StatusEvidence& evidence,
                    "None. Damaged values are repaired from other copies.", unverified);
 }
 
+void add_snapshot_finding(const StatusEvidence& evidence, v1::GetStatusResponse& status) {
+  std::set<VolumeId> volumes;
+  for (const auto& [node, report] : evidence.node_reports)
+    volumes.insert(report->unmirrored_snapshot_volumes().begin(),
+                   report->unmirrored_snapshot_volumes().end());
+  add_name_finding(
+      status, "SNAPSHOTS_SYNCING", v1::HEALTH_DEGRADED,
+      "Volumes with an open scan whose snapshot is in only one site",
+      "Restart no node until the other site has received it, which is automatic.",
+      list_names(status.volumes(), [&](const auto& volume) { return volumes.contains(volume.id()); }));
+}
+
 void add_identity_findings(const ClusterMap& map, const StatusEvidence& evidence,
                            v1::GetStatusResponse& status) {
   std::map<std::string, std::vector<std::string>> disks_by_cause;
@@ -616,6 +628,7 @@ void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
     *status.add_findings() = make_slow_site_finding(get_site_name(map, site), description);
   add_identity_findings(map, evidence, status);
   add_value_findings(map, evidence, status);
+  add_snapshot_finding(evidence, status);
   add_shared_machine_finding(map, evidence, status);
   auto disk = status.mutable_disks()->begin();
   for (const auto& [id, row] : map.get_disks()) {

@@ -141,6 +141,41 @@ TEST_P(SnapshotTransferTest, ScanSurvivesTheMoveOfEveryCopy) {
 
 class SnapshotOfferTest : public ScenarioTest {};
 
+TEST_F(SnapshotOfferTest, StatusIsHealthyOnlyOnceAReturnedSiteHasTheSnapshots) {
+  constexpr int kScanCount = 40;
+  start_cluster({.copies_per_site = 2, .scrub_interval = 24h});
+  Client& client = get_cluster().add_client(kSouth);
+  const auto read_page = [&](const v1::ScanRequest& request) {
+    return get_scenario().wait_for_call<v1::ScanResponse>([&](auto done) {
+      client.scan(request, {.priority = WorkClass::kBatch, .timeout = 10s}, std::move(done));
+    });
+  };
+  std::vector<v1::ScanRequest> requests(kScanCount);
+  for (int index = 0; index < kScanCount; ++index) {
+    ASSERT_TRUE(put_text(std::to_string(index)));
+    requests[index].set_prefix("north/");
+    requests[index].set_partition_count(1);
+    requests[index].set_page_token(read_page(requests[index]).value().partition_tokens(0));
+    requests[index].clear_partition_count();
+  }
+  const auto is_healthy = [&] { return get_scenario().get_status().value().health() == v1::HEALTH_OK; };
+  const FaultId fault = drop_messages(Message::kSnapshotTransfer);
+  restart(get_cluster().list_nodes(kNorth));
+  run_for(2s);
+  ASSERT_TRUE(wait_for_full_redundancy());
+  run_for(10s);
+  const v1::GetStatusResponse status = get_scenario().get_status().value();
+  ASSERT_EQ(status.health(), v1::HEALTH_DEGRADED);
+  EXPECT_EQ(status.findings(0).code(), "SNAPSHOTS_SYNCING");
+  get_network().remove_fault(fault);
+  // Far less than one offer interval for each snapshot.
+  for (int count = 0; !is_healthy(); ++count, run_for(100ms)) ASSERT_LT(count, 50);
+  cut_power(get_cluster().list_nodes(kSouth));
+  run_for(5s);
+  for (int index = 0; index < kScanCount; ++index)
+    EXPECT_EQ(read_page(requests[index]).value().records(0).value().text(), std::to_string(index));
+}
+
 TEST_F(SnapshotOfferTest, LeasesOfAFailoverDoNotGrowWithTheVolumes) {
   constexpr int kPartitionCount = 64;
   start_cluster(
