@@ -9,12 +9,23 @@ Model-written. Found by a model-written tester of the fix for LD4. It was never 
 **Fix.** The clock gives the round a floor again. Uniqueness, the order after every known generation and the nodes' promises do not depend on it.
 Rounds that kept revisions below 2^53 would have lasted over an hour, and two site losses can be closer than that.
 
-**Remains.** If the later recovery's clock is behind the earlier one's, the same happens, and status shows `MAP_CONFLICT`. 0.3.0 had that limit too. Refusing to fence the live quorum would not stop the returning site from serving.
-[No clock-free order exists](../decisions/undecidable-losses.md). `tests/known_issues/abandoned_recovery_serves_after_return.py` shows both sites committing on one record.
+**Second fix, for a later recovery whose clock is behind.** All controllers then adopt the abandoned map, and [no clock-free order exists](../decisions/undecidable-losses.md).
+But a restarted node serves only after a controller has registered its disks. While no disk runs under a recovered map, the controllers register none as long as a node with fenced data reports a map from before that recovery.
+The site that never stopped thus keeps serving alone, and status shows `MAP_CONFLICT`.
 
-| Option, not built | Why not |
+| Option | Verdict |
 |---|---|
-| A node that sees a conflicting map stops serving. | The abandoned site's return would then stop the live one too, even with right clocks. |
-| A controller registers no reopened disk while a node with a conflicting map reports that it serves. | It is the one to try: it needs no order, and spares the live site. It needs a new field in reports, and a wait for the nodes that the map has fenced. It cannot help while the link is down. |
+| A node that sees a conflicting map stops serving. | Not built. The abandoned site's return would stop the live one too, even with right clocks. |
+| Wait for a new field, "this node serves". | Not needed, and not enough: the other site's nodes may restart too. The reported revisions and UUIDs suffice, and 0.3.0 sends them. |
+| Wait for `has_map_conflict`. | Not built. A node sets it only after it has been offered the map, which races with the registration. |
+| Register no reopened disk at all during a conflict. | Not built. With right clocks, the abandoned site's return would keep each restarted node of the live site out. |
 
-**Test.** `RecoveredMap.ClockOrdersOnlyRecoveriesThatDoNotKnowEachOther`.
+**Cost.** After a forced recovery, a blackout lasts up to 5 s longer from the controllers' start while the map has a fenced disk whose node is silent.
+If the live site stops completely while the abandoned site's nodes run, it resumes only once the operator has stopped those, as the runbook of `MAP_CONFLICT` says.
+
+**Remains.** Both sites still serve in these cases:
+
+- The abandoned site's nodes never stopped, for example because they were paused. They need no controller, and neither site can tell which one is to stop. `tests/known_issues/paused_recovery_serves_after_return.py` shows it.
+- The abandoned site returns while it hears no node of the other for 5 s. It then sees exactly what it would after a blackout with the other site destroyed, and there it must serve.
+
+**Tests.** `RecoveredMap.ClockOrdersOnlyRecoveriesThatDoNotKnowEachOther`, `HistoryConflictTest` and `tests/regression/abandoned_recovery_serves_after_return.py`.

@@ -6,6 +6,7 @@
 #include "cluster/site_condition.h"
 #include "cluster/status.h"
 #include "common/check.h"
+#include "controller/history_conflict.h"
 #include "controller/reachability_graph.h"
 #include "controller/volume_size.h"
 
@@ -202,6 +203,8 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
   ClusterView view;
   view.disks.resize(map.get_disks().empty() ? 0 : map.get_disks().rbegin()->first + 1);
   std::vector<DiskSample> samples;
+  if (!start_time_) start_time_ = now;
+  const bool awaits_fenced_nodes = must_await_fenced_nodes(map, reports, *start_time_, now);
   for (const auto& [id, node] : map.get_nodes()) {
     const NodeRecord* record = reports.find_current_record(id, now);
     if (record == nullptr) continue;
@@ -215,6 +218,10 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
       if (report.incarnation() != disk->incarnation() &&
           record->report.map_revision() < disk->incarnation_revision()) {
         TWINSTORE_PROBE("controller.ignore_outdated_disk_report");
+        view.disks[report.id()].report = &wire::DiskReport::default_instance();
+        continue;
+      }
+      if (awaits_fenced_nodes && !report.is_failed()) {
         view.disks[report.id()].report = &wire::DiskReport::default_instance();
         continue;
       }

@@ -69,6 +69,8 @@ class FailureDetector {
   SlowNodeDetector slow_nodes_;
   SiteMonitor sites_;
   std::map<DiskId, DiskHistory> histories_;
+  // Of the first assessment.
+  std::optional<Time> start_time_;
 };
 
 }  // namespace twinstore

@@ -58,11 +58,12 @@ def wait_for_followers(lab: Lab, count: int) -> None:
     wait_until(lambda: run_command(command).stdout.count(" follower ") == count, f"{count} members follow", TIMEOUT_S)
 
 
-def create_conflict(lab: Lab, shim: WallClockShim) -> None:
+def create_conflict(lab: Lab, shim: WallClockShim, south_fault: str = "kill") -> None:
     lab.inject_fault("kill", "controller:witness")
     lab.inject_fault("kill", "site:north")
     serve_alone(lab, "south", "north")
-    lab.inject_fault("kill", "site:south")
+    lab.inject_fault(south_fault, "site:south")
+    inject_controller_faults(lab, "kill", "south-c1", "south-c2")
     shim.set_offset(-600)
     lab.inject_fault("start", "site:north")
     serve_alone(lab, "north", "south")
@@ -70,7 +71,7 @@ def create_conflict(lab: Lab, shim: WallClockShim) -> None:
     inject_controller_faults(lab, "start", "witness", "south-c1", "south-c2")
     wait_until(lambda: lab.find_log_lines("is forked from"), "South's map is refused", TIMEOUT_S)
     wait_for_followers(lab, 4)
-    lab.inject_fault("start", "all")
+    lab.inject_fault("resume" if south_fault == "pause" else "start", "site:south")
     wait_until(lambda: "MAP_CONFLICT" in lab.describe_health("north-01"), "status shows the conflict", TIMEOUT_S)
 
 
