@@ -4,6 +4,8 @@
 
 #include <boost/json.hpp>
 
+#include "cluster/health_severity.h"
+
 namespace twinstore {
 namespace {
 
@@ -39,6 +41,12 @@ std::string format_body(const std::string& cluster_id, const v1::GetStatusRespon
                                                     {"text", text}});
 }
 
+// Returns for how long `is_true` has been true in every call with `start_time`, or Duration::min().
+Duration update_timer(std::optional<Time>& start_time, bool is_true, Time now) {
+  start_time = is_true ? std::optional(start_time.value_or(now)) : std::nullopt;
+  return start_time ? now - *start_time : Duration::min();
+}
+
 }  // namespace
 
 AlertPolicy::Codes AlertPolicy::list_codes(const v1::GetStatusResponse& status) {
@@ -49,34 +57,67 @@ AlertPolicy::Codes AlertPolicy::list_codes(const v1::GetStatusResponse& status) 
   return codes;
 }
 
+std::set<std::string> AlertPolicy::list_accepted_codes(const Codes& codes, Time now) {
+  const Codes held_codes = list_codes(*held_status_);
+  const auto is_new = [&](const auto& entry) { return !held_codes.contains(entry.first); };
+  // A fault whose codes keep changing is posted too.
+  const bool are_new_codes_due =
+      update_timer(new_code_time_, std::ranges::any_of(codes, is_new), now) >= hold_time_;
+  if (are_new_codes_due) new_code_time_.reset();
+  Codes all_codes = codes;
+  all_codes.insert(held_codes.begin(), held_codes.end());
+  std::set<std::string> accepted_codes;
+  std::map<std::string, Time> previous_times = std::exchange(change_times_, {});
+  for (const auto& entry : all_codes) {
+    const auto& [code, health] = entry;
+    const bool is_present = codes.contains(code);
+    const bool is_unchanged = is_present && !is_new(entry) && held_codes.at(code) == health;
+    const Time change_time = previous_times.try_emplace(code, now).first->second;
+    if (!is_unchanged) change_times_[code] = change_time;
+    if (is_unchanged || (is_present && health == v1::HEALTH_CRITICAL) || now - change_time >= hold_time_ ||
+        (is_new(entry) && are_new_codes_due)) {
+      accepted_codes.insert(code);
+    }
+  }
+  return accepted_codes;
+}
+
 void AlertPolicy::add_sample(const Result<v1::GetStatusResponse>& result, Time now) {
-  const v1::GetStatusResponse& status =
-      status_.emplace(result ? *result : make_unreachable_status(result.error()));
+  const v1::GetStatusResponse status = result ? *result : make_unreachable_status(result.error());
   if (!status.cluster_id().empty()) cluster_id_ = status.cluster_id();
   Codes delivered_codes = delivered_codes_.value_or(Codes());
   for (const v1::HealthFinding& finding : status.findings()) {
     if (finding.health() == v1::HEALTH_CRITICAL && delivered_codes[finding.code()] != v1::HEALTH_CRITICAL)
       undelivered_critical_findings_[finding.code()] = finding;
   }
-  if (list_codes(status) == delivered_codes_) {
-    change_time_.reset();
-  } else if (!change_time_) {
-    change_time_ = now;
+  const bool has_ok_lasted = update_timer(ok_time_, status.health() == v1::HEALTH_OK, now) >= hold_time_;
+  if (!held_status_) held_status_ = status;
+  const std::set<std::string> accepted_codes = list_accepted_codes(list_codes(status), now);
+  v1::GetStatusResponse next_status;
+  for (const v1::HealthFinding& finding : status.findings()) {
+    if (accepted_codes.contains(finding.code())) *next_status.add_findings() = finding;
   }
-  is_change_due_ = change_time_ && now - *change_time_ >= hold_time_;
+  for (const v1::HealthFinding& finding : held_status_->findings()) {
+    if (!accepted_codes.contains(finding.code())) *next_status.add_findings() = finding;
+  }
+  rank_findings(next_status);
+  if (next_status.health() == v1::HEALTH_OK && held_status_->health() != v1::HEALTH_OK && !has_ok_lasted)
+    return;
+  held_status_ = std::move(next_status);
+  for (const std::string& code : accepted_codes) change_times_.erase(code);
 }
 
 std::optional<std::string> AlertPolicy::get_pending_body() {
   posted_codes_.reset();
-  if (!status_ || (delivered_codes_ && !is_change_due_ && undelivered_critical_findings_.empty()))
-    return std::nullopt;
+  if (!held_status_) return std::nullopt;
+  Codes held_codes = list_codes(*held_status_);
+  if (held_codes == delivered_codes_ && undelivered_critical_findings_.empty()) return std::nullopt;
   v1::GetStatusResponse alert;
-  alert.set_health(undelivered_critical_findings_.empty() ? status_->health() : v1::HEALTH_CRITICAL);
-  Codes current_codes = list_codes(*status_);
   for (const auto& [code, finding] : undelivered_critical_findings_) {
-    if (current_codes[code] != v1::HEALTH_CRITICAL) *alert.add_findings() = finding;
+    if (held_codes[code] != v1::HEALTH_CRITICAL) *alert.add_findings() = finding;
   }
-  alert.mutable_findings()->MergeFrom(status_->findings());
+  alert.mutable_findings()->MergeFrom(held_status_->findings());
+  rank_findings(alert);
   posted_codes_ = list_codes(alert);
   return format_body(cluster_id_, alert);
 }
@@ -87,8 +128,6 @@ void AlertPolicy::mark_delivered() {
     if (health == v1::HEALTH_CRITICAL) undelivered_critical_findings_.erase(code);
   }
   delivered_codes_ = std::exchange(posted_codes_, std::nullopt);
-  change_time_.reset();
-  is_change_due_ = false;
 }
 
 }  // namespace twinstore

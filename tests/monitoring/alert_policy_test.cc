@@ -52,6 +52,37 @@ TEST_F(AlertPolicyTest, CriticalCodeIsPostedAtOnceAndRecoveryAfterHoldTime) {
   EXPECT_NE(deliver_sample(make_status(), 13s).find(R"("health":"ok")"), std::string::npos);
 }
 
+TEST_F(AlertPolicyTest, FurtherFaultDoesNotCountTowardsTheHoldTimeOfARecovery) {
+  v1::GetStatusResponse both = critical_;
+  both.mutable_findings()->MergeFrom(degraded_.findings());
+  ASSERT_NE(deliver_sample(critical_, 1s), "");
+  EXPECT_EQ(deliver_sample(both, 2s), "");
+  EXPECT_EQ(deliver_sample(make_status(), 8s), "");
+  EXPECT_EQ(deliver_sample(make_status(), 17s), "");
+  EXPECT_NE(deliver_sample(make_status(), 18s).find(R"("health":"ok")"), std::string::npos);
+}
+
+TEST_F(AlertPolicyTest, OkIsNotPostedBeforeItHasLastedAfterAShortDegradation) {
+  ASSERT_NE(deliver_sample(critical_, 1s), "");
+  EXPECT_EQ(deliver_sample(degraded_, 2s), "");
+  EXPECT_EQ(deliver_sample(make_status(), 8s), "");
+  EXPECT_EQ(deliver_sample(make_status(), 17s), "");
+  EXPECT_NE(deliver_sample(make_status(), 18s).find(R"("health":"ok")"), std::string::npos);
+}
+
+TEST_F(AlertPolicyTest, OneFailedSampleIsNotPostedWithAnotherChange) {
+  v1::GetStatusResponse both = critical_;
+  both.mutable_findings()->MergeFrom(degraded_.findings());
+  ASSERT_NE(deliver_sample(critical_, 1s), "");
+  EXPECT_EQ(deliver_sample(both, 2s), "");
+  ASSERT_NE(deliver_sample(both, 12s), "");
+  EXPECT_EQ(deliver_sample(degraded_, 13s), "");
+  const std::string body = deliver_sample(make_error(ErrorCode::kUnavailable, "timeout"), 23s);
+  EXPECT_NE(body.find(R"("health":"degraded")"), std::string::npos) << body;
+  EXPECT_EQ(deliver_sample(degraded_, 24s), "");
+  EXPECT_EQ(deliver_sample(degraded_, 40s), "");
+}
+
 TEST_F(AlertPolicyTest, UndeliveredCriticalAlertOutlastsRecovery) {
   policy_.add_sample(critical_, 1s);
   EXPECT_NE(deliver_sample(make_status(), 60s).find("VOLUMES_ON_LAST_COPY"), std::string::npos);
