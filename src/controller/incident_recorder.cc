@@ -57,16 +57,17 @@ std::optional<std::string> describe_incident(const v1::GetStatusResponse& status
                      winner->name());
 }
 
-// The sum of the nodes' latest failure periods that ended after `start_micros`.
+// The sum of the nodes' failure periods that ended after `start_micros`.
 wire::ServiceReport::FailurePeriod sum_failures(const ReportTable& reports, uint64_t start_micros) {
   wire::ServiceReport::FailurePeriod total;
   total.set_start_micros(UINT64_MAX);
   for (const auto& [node, record] : reports.get_records()) {
-    const wire::ServiceReport::FailurePeriod& period = record.report.service().latest_failures();
-    if (period.end_micros() <= start_micros) continue;
-    total.set_start_micros(std::min(total.start_micros(), period.start_micros()));
-    total.set_end_micros(std::max(total.end_micros(), period.end_micros()));
-    total.set_request_count(total.request_count() + period.request_count());
+    for (const auto& period : std::views::values(record.failure_periods)) {
+      if (period.end_micros() <= start_micros) continue;
+      total.set_start_micros(std::min(total.start_micros(), period.start_micros()));
+      total.set_end_micros(std::max(total.end_micros(), period.end_micros()));
+      total.set_request_count(total.request_count() + period.request_count());
+    }
   }
   return total;
 }
@@ -119,6 +120,7 @@ void add_site_silence(const ClusterMap& map, const ReportTable& reports, SiteId 
 
 void IncidentRecorder::observe_leadership(bool is_active, bool is_peer_active, const ClusterMap& map,
                                           Time now) {
+  drop_recorded_outage(map);
   if (!is_active) {
     change_times_.clear();
     if (is_peer_active) outage_.reset();
@@ -131,13 +133,17 @@ void IncidentRecorder::observe_leadership(bool is_active, bool is_peer_active, c
   if (is_active || is_peer_active) leader_time_ = now;
 }
 
-void IncidentRecorder::add_outage_events(const ClusterMap& map, const ReportTable& reports, Time now,
-                                         uint64_t wall_micros, wire::MapUpdate& update) {
-  if (!outage_) return;
+void IncidentRecorder::drop_recorded_outage(const ClusterMap& map) {
   const auto is_planned_outage = [&](const wire::Event& event) {
     return event.revision() == outage_->revision && event.code() == kOutageCode;
   };
-  if (std::ranges::any_of(map.get_events(), is_planned_outage)) return outage_.reset();
+  if (outage_ && std::ranges::any_of(map.get_events(), is_planned_outage)) outage_.reset();
+}
+
+void IncidentRecorder::add_outage_events(const ClusterMap& map, const ReportTable& reports, Time now,
+                                         uint64_t wall_micros, wire::MapUpdate& update) {
+  drop_recorded_outage(map);
+  if (!outage_) return;
   outage_->revision = map.get_revision() + 1;
   const auto get_wall_micros = [&](Time time) { return wall_micros - (now - time) / 1us; };
   // A lower bound if the start is unknown.

@@ -37,6 +37,7 @@ class IncidentRecorder {
     Revision revision = 0;
   };
 
+  void drop_recorded_outage(const ClusterMap& map);
   void add_outage_events(const ClusterMap& map, const ReportTable& reports, Time now, uint64_t wall_micros,
                          wire::MapUpdate& update);
 

@@ -10,6 +10,7 @@ namespace twinstore {
 namespace {
 
 constexpr size_t kMaxFormerProcessCount = 8;
+constexpr size_t kMaxFailurePeriodCount = 64;
 
 }  // namespace
 
@@ -55,6 +56,12 @@ bool ReportTable::add_report(const wire::NodeReport& report, bool is_direct, Tim
     if (!disk.has_usage() && usage != usages.end()) *disk.mutable_usage() = std::move(usage->second);
   }
   if (!report.has_repairs()) *record.report.mutable_repairs() = std::move(repairs);
+  if (report.service().has_latest_failures()) {
+    const wire::ServiceReport::FailurePeriod& period = report.service().latest_failures();
+    record.failure_periods[period.start_micros()] = period;
+    if (record.failure_periods.size() > kMaxFailurePeriodCount)
+      record.failure_periods.erase(record.failure_periods.begin());
+  }
   record.receive_time = now;
   return true;
 }

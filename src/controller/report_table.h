@@ -25,6 +25,8 @@ struct NodeRecord {
   Time unreachable_change_time{};
   std::deque<uint64_t> former_process_ids;
   Time former_report_time{};
+  // The latest periods that this and former processes have reported, by their start.
+  std::map<uint64_t, wire::ServiceReport::FailurePeriod> failure_periods;
 
   [[nodiscard]] Duration get_max_pause() const { return report.max_pause_us() * 1us; }
 };

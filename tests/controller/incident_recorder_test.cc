@@ -65,6 +65,41 @@ TEST_F(IncidentRecorderTest, LostQuorumIsRecordedWithItsPeriodAndTheFailedCounte
   EXPECT_THAT(list_messages("COUNTERS_FAILED"), ElementsAre(HasSubstr("At least 7 counter requests")));
 }
 
+TEST_F(IncidentRecorderTest, SecondLossOfTheQuorumHasItsOwnStart) {
+  const auto get_start = [](const std::string& message) { return message.substr(0, message.find(" to ")); };
+  const PeerId leader = cluster->leader;
+  for (const size_t count : {1, 2}) {
+    cluster->leader = 0;
+    cluster->runtime.run_for(10s);
+    cluster->leader = leader;
+    ASSERT_LT(
+        cluster->wait_until([&] { return list_messages("CONTROLLER_QUORUM_RESTORED").size() == count; }), 5s);
+  }
+  const std::vector<std::string> messages = list_messages("CONTROLLER_QUORUM_RESTORED");
+  EXPECT_NE(get_start(messages[0]), get_start(messages[1]));
+}
+
+TEST_F(IncidentRecorderTest, FailedCountersOfARestartedNodeAreRecorded) {
+  const PeerId leader = std::exchange(cluster->leader, 0);
+  for (const uint64_t request_count : {7, 5}) {
+    cluster->runtime.run_for(5s);
+    cluster->edit_report = [=, micros = cluster->runtime.get_wall_micros()](wire::NodeReport& report) {
+      if (report.node() != 1) return;
+      wire::ServiceReport::FailurePeriod& period = *report.mutable_service()->mutable_latest_failures();
+      period.set_start_micros(micros);
+      period.set_end_micros(micros);
+      period.set_request_count(request_count);
+    };
+    cluster->runtime.run_for(5s);
+    cluster->edit_report = [](wire::NodeReport&) {};
+    cluster->restart_node(1);
+  }
+  cluster->runtime.run_for(5s);
+  cluster->leader = leader;
+  cluster->runtime.run_for(5s);
+  EXPECT_THAT(list_messages("COUNTERS_FAILED"), ElementsAre(HasSubstr("At least 12 counter requests")));
+}
+
 // North's disks open after the controllers have a quorum again, and South has not been missed yet.
 TEST_F(IncidentRecorderTest, SiteWithoutPowerTakesNothingOverAfterABlackout) {
   const PeerId leader = std::exchange(cluster->leader, 0);
