@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/event_redaction.h"
 #include "common/connect_protocol.h"
 
 namespace twinstore {
@@ -172,7 +173,10 @@ void MapWriter::commit(wire::MapUpdate update, Completion<> done, bool should_re
     follower_.handle_update(0, *committed);
     done({});
     for (const wire::Event& event : committed->events()) {
-      spdlog::info("map revision {}: {}: {}", event.revision(), event.code(), event.message());
+      spdlog::info("map revision {}: {}: {}", event.revision(), event.code(),
+                   may_event_name_keys(event.code(), event.token_name())
+                       ? fmt::format("by token {}; see `twinstore events`", event.token_name())
+                       : event.message());
     }
     compact_if_due(committed->ByteSizeLong());
   }));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "cluster/event_redaction.h"
 #include "common/roles.h"
 #include "common/text.h"
 #include "node/token_scope.h"
@@ -55,11 +56,6 @@ constexpr auto kAccessRules = std::to_array<AccessRule>({
     {"ListTokens", kReaders},
 });
 
-// The administrative actions whose messages name only hardware, keyspaces, settings and backups.
-constexpr auto kKeylessCodePrefixes =
-    std::to_array<std::string_view>({"BACKUP_", "DATA_LOSS_", "DISK", "DRAIN_", "KEYSPACE_", "MIRRORING_",
-                                     "NODE_", "SETTINGS_", "SITE_", "UPGRADE_"});
-
 AccessRule get_rule(std::string_view operation) {
   const auto* rule = std::ranges::find(kAccessRules, operation, &AccessRule::operation);
   return rule == kAccessRules.end() ? AccessRule() : *rule;
@@ -94,8 +90,7 @@ bool can_write(const Credential& credential) {
 void redact_events(const Credential& credential, v1::ListEventsResponse& response) {
   if (has_role(credential, get_rule("Get").roles) && !has_prefixes(credential)) return;
   for (v1::Event& event : *response.mutable_events()) {
-    const auto has_prefix = [&](std::string_view prefix) { return event.code().starts_with(prefix); };
-    if (!event.token_name().empty() && std::ranges::none_of(kKeylessCodePrefixes, has_prefix))
+    if (may_event_name_keys(event.code(), event.token_name()))
       event.set_message(event.code() + ": the details need a token that may read all keys");
   }
 }

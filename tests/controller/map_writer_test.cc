@@ -1,7 +1,12 @@
 #include "controller/map_writer.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
 
+#include <sstream>
+
+#include "controller/revision_planner.h"
 #include "tests/cluster/cluster_fakes.h"
 
 namespace twinstore {
@@ -12,7 +17,7 @@ struct FixedStore : MetadataStore {
   [[nodiscard]] bool is_leader() const override { return true; }
   void transfer_leadership(PeerId) override {}
   void load(Revision, Completion<std::vector<wire::MapUpdate>> done) override { done(updates); }
-  void commit(wire::MapUpdate, Completion<>) override {}
+  void commit(wire::MapUpdate, Completion<> done) override { done({}); }
   void compact(wire::MapUpdate, Completion<>) override {}
 
   std::vector<wire::MapUpdate> updates{make_test_map({})};
@@ -30,6 +35,30 @@ TEST(MapWriterTest, LoadsOnlyTheMapOfItsOwnCluster) {
     EXPECT_EQ(follower.get_map().get_revision(), is_foreign ? 0 : 1);
     EXPECT_EQ(writer.can_commit(), !is_foreign);
   }
+}
+
+TEST(MapWriterTest, LogsNoMessageThatMayNameAKey) {
+  FixedStore store;
+  CallbackTransport transport;
+  MemoryStateFile file;
+  ManualRuntime runtime;
+  MapFollower follower(runtime, transport, file, [](const auto&) {});
+  MapWriter writer(runtime, store, follower, "");
+  writer.tick();
+  wire::MapUpdate update;
+  for (const char* code : {"TOKEN_CREATED", "RESTORE_STARTED", "RESTORE_FINISHED", "TRANSFER_EXPORT"})
+    add_event(update, code, "prefix north/customer-7/").set_token_name("operator");
+  add_event(update, "DISK_REPLACED", "disk north-01-d01").set_token_name("operator");
+
+  std::ostringstream log;
+  const auto previous_logger = spdlog::default_logger();
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("test", std::make_shared<spdlog::sinks::ostream_sink_st>(log)));
+  writer.commit(update, [](const Result<>&) {}, false);
+  spdlog::set_default_logger(previous_logger);
+  EXPECT_THAT(log.str(), testing::Not(testing::HasSubstr("customer-7")));
+  EXPECT_THAT(log.str(), testing::HasSubstr("TOKEN_CREATED: by token operator"));
+  EXPECT_THAT(log.str(), testing::HasSubstr("north-01-d01"));
 }
 
 TEST(MapWriterTest, ReportsAConflictWithoutACommitIfTheStoreLacksItsRevision) {
