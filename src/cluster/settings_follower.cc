@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/settings_adoption.h"
+
 namespace twinstore {
 
 SettingsFollower::SettingsFollower(FileSettings file, Runtime& runtime, const ClusterMap& map,
@@ -50,7 +52,15 @@ void SettingsFollower::update_reported_values() {
     return;
   }
   reported_values_.Clear();
+  const bool is_adopting = is_adoption_open(map_);
+  const Settings map_settings = parse_settings(row.values());
   for (const v1::Setting& setting : list_map_settings(row)) {
+    const SettingSpec* spec = find_setting_spec(setting.name());
+    if (is_adopting && spec != nullptr &&
+        is_safer_value(*spec, spec->get_value(file_.values), map_settings)) {
+      (*reported_values_.Add() = setting).set_value(spec->format_value(file_.values));
+      continue;
+    }
     const auto stated = file_.stated_values.find(setting.name());
     if (stated == file_.stated_values.end() || stated->second == setting.value()) continue;
     spdlog::warn("ignoring {} = {} in topology.toml: the cluster map has {}", setting.name(), stated->second,

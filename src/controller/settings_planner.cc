@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/settings_adoption.h"
 #include "common/check.h"
 #include "common/map_settings.h"
 #include "common/text.h"
@@ -81,6 +82,32 @@ Result<> check_round_trips(const ClusterMap& map, const ReportTable& reports, co
   return {};
 }
 
+// Returns whether any of `file_values` was safer than the value in `settings`.
+bool merge_safer_values(const SettingList& file_values, Settings& settings) {
+  bool has_changed = false;
+  for (const v1::Setting& setting : file_values) {
+    const SettingSpec* spec = find_setting_spec(setting.name());
+    const std::optional<int64_t> value = spec != nullptr ? spec->parse_value(setting.value()) : std::nullopt;
+    if (!value || !is_safer_value(*spec, *value, settings)) continue;
+    spec->set_value(settings, *value);
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+// Empty unless a node that was late for the adoption has a safer value.
+std::optional<Settings> merge_late_files(const ClusterMap& map, const ReportTable& reports) {
+  if (!is_adoption_open(map)) return std::nullopt;
+  Settings settings = parse_settings(map.get_settings().values());
+  bool has_changed = false;
+  for (const auto& [id, record] : reports.get_records()) {
+    if (map.find_node(id) != nullptr)
+      has_changed |= merge_safer_values(record.report.file_settings(), settings);
+  }
+  // A node of release 0.3.0 reports only the values that its file states.
+  return has_changed && !find_setting_conflict(settings) ? std::optional(settings) : std::nullopt;
+}
+
 }  // namespace
 
 void SettingsPlanner::add_changes(const ClusterMap& map, const ReportTable& reports, bool is_calm, Time now,
@@ -89,16 +116,18 @@ void SettingsPlanner::add_changes(const ClusterMap& map, const ReportTable& repo
     if (!update.has_settings()) *update.mutable_settings() = map.get_settings();
     return *update.mutable_settings();
   };
-  if (!map.get_settings().values().empty()) {
-    if (has_former_lease_expired(map, reports, now)) get_row().clear_former_lease();
-  } else if (const std::optional<Settings> settings = merge_file_settings(map, reports, is_calm)) {
+  if (const std::optional<Settings> settings = map.get_settings().values().empty()
+                                                   ? merge_file_settings(map, reports, is_calm)
+                                                   : merge_late_files(map, reports)) {
     wire::ClusterSettings& row = get_row();
     store_settings(*settings, map.get_revision() + 1, row);
     // A node that has not reported may have granted longer leases, by its own file.
     record_former_lease(settings->timing.lease_duration, map.get_revision() + 1, row);
     row.mutable_former_lease()->set_includes_files(true);
-    add_event(update, "SETTINGS_ADOPTED",
+    add_event(update, kAdoptionEventCode,
               "Took the settings from the topology files: " + describe_settings(row.values()));
+  } else if (has_former_lease_expired(map, reports, now)) {
+    get_row().clear_former_lease();
   }
 }
 
@@ -113,11 +142,7 @@ std::optional<Settings> SettingsPlanner::merge_file_settings(const ClusterMap& m
         record.report.file_settings_size() != std::ssize(list_setting_specs()))
       continue;
     ++file_count;
-    const Settings file_values = parse_settings(record.report.file_settings());
-    for (const SettingSpec& spec : list_setting_specs()) {
-      const auto [lower, higher] = std::minmax({spec.get_value(settings), spec.get_value(file_values)});
-      spec.set_value(settings, spec.is_lower_value_safer ? lower : higher);
-    }
+    merge_safer_values(record.report.file_settings(), settings);
   }
   const size_t node_count = map.get_nodes().size();
   if (file_count == node_count || (is_calm && 2 * file_count >= node_count)) return settings;

@@ -13,8 +13,9 @@ class SettingsPlanner {
  public:
   explicit SettingsPlanner(const Settings& file_values) : file_values_(file_values) {}
 
-  // Adopts the files' settings if the map has none, and drops a former lease duration that has ended.
-  // `is_calm` tells that no disk has come up for a while, so that no further node is about to report.
+  // Adopts the files' settings if the map has none, then the safer values of late nodes, and drops a former
+  // lease duration that has ended. `is_calm` tells that no disk has come up for a while, so that no further
+  // node is about to report.
   void add_changes(const ClusterMap& map, const ReportTable& reports, bool is_calm, Time now,
                    wire::MapUpdate& update);
 
