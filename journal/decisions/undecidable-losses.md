@@ -9,6 +9,6 @@ Model-written, by reasoning. A case is undecidable if two runs look the same to 
 | K3 | The follower stopped at moment T. Or it continued, and the store shows its state of T. A restore after the loss of the cluster and the follower has only the store. | A second store, or an operator who knows the time: `restore --at` never takes an older moment instead. A marker that listings omit is [now found](../bugs/bug-K3-listing-omits-marker.md). Hidden segments can still leave moments unlisted, which gives no wrong record. |
 | K6 | A client wrote X. Or it wrote Y, and the receiving node's memory turned that into X before any checksum. | A checksum from the client, which changes the API. If only one copy was altered, a read of a majority would decide it, at three times the reads and a round trip across the link. Scrubs omit outcomes, which is decidable and open. |
 | B46 | A record was deleted, and the delete committed. Or 0.2.0 scanned its absence, and the cluster then discarded the delete. Neither base has the record, and the segment with the delete may have expired. The same holds for a base that 0.2.0 resumed after lost segments. | Refusing every such base, which is done: both kinds lack `is_history_checked`, and need `--accept-unchecked-base`. |
-| LD9 | Each site recovered alone and declared the other lost. South was first and North's clock is behind; or North was first and both clocks are right. No message passed between them, so the stored states are the same. | The order is undecidable, but [the second writer could be stopped](../bugs/bug-LD9-abandoned-recovery-outranks-later.md) in some cases. |
+| LD9 | Each site recovered alone and declared the other lost. South was first and North's clock is behind; or North was first and both clocks are right. No message passed between them, so the stored states are the same. | The order is undecidable, but [a site that restarts now waits](../bugs/bug-LD9-abandoned-recovery-outranks-later.md) while it hears the other. |
 
 [E3](../bugs/bug-E3-undo.md) is fixed, and [K4](log-block-rewrite.md) is prevented.
