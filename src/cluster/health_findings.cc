@@ -4,6 +4,7 @@
 
 #include "cluster/controller_votes.h"
 #include "cluster/counter_service.h"
+#include "cluster/health_severity.h"
 #include "cluster/restore_history.h"
 #include "cluster/site_condition.h"
 
@@ -15,19 +16,6 @@ constexpr const char* kLastCopyAction =
     "Stop all maintenance until the rebuild ends. If no copy is syncing, bring back a missing disk or node.";
 constexpr const char* kDegradedAction =
     "Repair is automatic. Bring back the disks, nodes or site that the other findings name.";
-
-int get_severity(v1::Health health) {
-  switch (health) {
-    case v1::HEALTH_OK:
-      return 0;
-    case v1::HEALTH_DEGRADED:
-      return 1;
-    case v1::HEALTH_CRITICAL:
-      return 3;
-    default:
-      return 2;
-  }
-}
 
 std::string get_row_name(const v1::VolumeStatus& volume) { return std::to_string(volume.id()); }
 std::string get_row_name(const auto& row) { return row.name(); }
@@ -637,11 +625,7 @@ void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
     ++disk;
   }
 
-  auto& findings = *status.mutable_findings();
-  std::stable_sort(findings.pointer_begin(), findings.pointer_end(), [](const auto* left, const auto* right) {
-    return get_severity(left->health()) > get_severity(right->health());
-  });
-  status.set_health(findings.empty() ? v1::HEALTH_OK : findings[0].health());
+  rank_findings(status);
 }
 
 }  // namespace twinstore
