@@ -1,6 +1,7 @@
 #include "controller/member_selection.h"
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 
 #include "cluster/failure_domains.h"
@@ -243,8 +244,8 @@ class MemberSelector {
     for (const Copy& copy : copies_) {
       if (is_usable(copy) && is_in_service(copy.disk)) full_disks.push_back(copy.disk);
     }
-    // Otherwise commits need the returning copy as their second failure domain.
-    if (count_failure_domains(context_.map, full_disks) < 2) return;
+    if (full_disks.empty()) return;
+    const CopyList all_members = members_;
     erase_members([&](const Copy& copy) {
       return is_short_of_space(copy) &&
              !context_.space.has_sync_slot(copy.disk, volume_.id(), copy.is_member && !copy.is_log_only);
@@ -253,6 +254,15 @@ class MemberSelector {
       if (std::ranges::none_of(full_disks, [&](DiskId disk) { return get_slot(disk).site == site; }))
         keep_one_returning_copy(site);
     }
+    if (members_.size() == all_members.size() || count_domains() >= 2 ||
+        count_failure_domains(context_.map, full_disks) >= 2)
+      return;
+    // Commits need a second failure domain. It is the one that they had during the outage, if that has room.
+    const auto is_eligible = [&](const Copy& copy) {
+      return get_slot(copy.disk).site == get_slot(full_disks.front()).site && !is_short_of_space(copy);
+    };
+    if (!add_second_domain(RequiredRoom::kCopy, is_eligible) && !add_second_domain(RequiredRoom::kLog, is_eligible))
+      members_ = all_members;
   }
 
   // Only one member of a site crosses the link, and another would hold its disk's slot without fetching.
@@ -436,7 +446,7 @@ class MemberSelector {
   }
 
   // Nothing commits in one failure domain (C11), so any working disk of another is better than none.
-  bool add_second_domain(RequiredRoom room) {
+  bool add_second_domain(RequiredRoom room, const std::function<bool(const Copy&)>& is_eligible = nullptr) {
     if (members_.empty()) return false;
     const auto get_copy = [&](DiskId disk) {
       const auto copy = std::ranges::find(copies_, disk, &Copy::disk);
@@ -447,6 +457,7 @@ class MemberSelector {
       const bool is_suspect =
           service_ == DiskCondition::kUp && get_view(disk).condition == DiskCondition::kSuspect;
       if (!is_in_service(disk) && !is_suspect) return -1;
+      if (is_eligible && (is_suspect || !is_eligible(get_copy(disk)))) return -1;
       DiskList disks = get_disks(members_);
       disks.push_back(disk);
       if (count_failure_domains(context_.map, disks) < 2) return -1;

@@ -8,6 +8,7 @@
 #include "cluster/site_condition.h"
 #include "cluster/status.h"
 #include "common/utc_time.h"
+#include "controller/member_evidence.h"
 #include "controller/volume_creation.h"
 #include "controller/volume_planner.h"
 
@@ -239,20 +240,23 @@ bool is_restoring_redundancy(const ClusterMap& map) {
 }
 
 // Commit logs come first, since the choice of owners depends on them. Of the copies that wait for a disk's
-// slot (Q2), the one with the largest unfinished snapshot needs the least room and frees the most.
+// slot (Q2), the one with the largest unfinished snapshot needs the least room and frees the most. A
+// volume's second full copy comes next.
 std::vector<VolumeId> list_planning_order(const PlanContext& context) {
-  std::vector<std::pair<int64_t, VolumeId>> ranks;
+  std::vector<std::tuple<int64_t, bool, VolumeId>> ranks;
   for (const auto& [id, volume] : context.map.get_all_volumes()) {
     int64_t staged_bytes = is_commit_log(id) ? INT64_MAX : 0;
+    bool is_urgent = false;
     for (const wire::StaleCopy& stale : volume.stale()) {
-      if (!context.space.has_room(stale.disk(), id, kFillingFraction))
-        staged_bytes = std::max(staged_bytes, context.space.get_staged_bytes(stale.disk(), id));
+      if (context.space.has_room(stale.disk(), id, kFillingFraction)) continue;
+      staged_bytes = std::max(staged_bytes, context.space.get_staged_bytes(stale.disk(), id));
+      is_urgent = !is_commit_log(id) && list_working_in_sync_disks(context.view, volume).size() < 2;
     }
-    ranks.emplace_back(-staged_bytes, id);
+    ranks.emplace_back(-staged_bytes, !is_urgent, id);
   }
   std::ranges::sort(ranks);
   std::vector<VolumeId> ids(ranks.size());
-  std::ranges::transform(ranks, ids.begin(), [](const auto& rank) { return rank.second; });
+  std::ranges::transform(ranks, ids.begin(), [](const auto& rank) { return std::get<2>(rank); });
   return ids;
 }
 

@@ -113,7 +113,6 @@ class RebuildSpaceTest : public ScenarioTest {
 
   // North returns with `used_percent` of its disks used, and needs every record again. South has ample space.
   void return_north_after_overwrites(uint64_t used_percent, int64_t link_bytes_per_second) {
-    start_filled_cluster(2, 10);
     capacity_bytes_ = get_max_used_bytes() * 100 / used_percent;
     cut_power({1, 2, 3, 4});
     run_for(2s);
@@ -136,6 +135,17 @@ class RebuildSpaceTest : public ScenarioTest {
       }
     }
     return copy_count;
+  }
+
+  // The writes take about a third of a link of 400 KB/s, and go on until the last copy is in sync.
+  void write_until_fully_redundant() {
+    for (int round = 0; !get_cluster().is_fully_redundant(); ++round) {
+      ASSERT_LT(round, 150);
+      ASSERT_NO_FATAL_FAILURE(write_volumes(kRecordsPerVolume, 3000));
+      count_postponed_copies();
+      run_for(250ms);
+    }
+    get_network().set_link_rate(NetworkOptions().link_bytes_per_second);
   }
 
   uint32_t volume_count_ = 24;
@@ -330,18 +340,24 @@ TEST_F(RebuildSpaceTest, SiteCatchesUpAlthoughNoSnapshotFitsOnAnyOfItsDisks) {
 }
 
 TEST_F(RebuildSpaceTest, Q2_SiteThatReturnsOverASlowLinkNeitherStopsWritesNorDeletesCopies) {
+  start_filled_cluster(2, 10);
   return_north_after_overwrites(74, 400'000);
-  // The writes take about a third of the link, and go on until the last copy is in sync.
-  for (int round = 0; !get_cluster().is_fully_redundant(); ++round) {
-    ASSERT_LT(round, 150);
-    ASSERT_NO_FATAL_FAILURE(write_volumes(kRecordsPerVolume, 3000));
-    count_postponed_copies();
-    run_for(250ms);
-  }
-  get_network().set_link_rate(NetworkOptions().link_bytes_per_second);
+  write_until_fully_redundant();
+}
+
+// South's replacements are unfinished, so each volume has one full copy.
+TEST_F(RebuildSpaceTest, Q2_ReturningSecondCopiesNeitherStopWritesNorAreDeleted) {
+  start_filled_cluster(1, 10);
+  const FaultId replacements = hold_selected_messages([](const Message& message) {
+    return message.has_fetch() && !is_commit_log(message.fetch().volume()) && message.fetch().target_disk() > 4;
+  });
+  return_north_after_overwrites(81, 400'000);
+  write_until_fully_redundant();
+  get_network().remove_fault(replacements);
 }
 
 TEST_F(RebuildSpaceTest, Q2_PostponedCopiesCatchUpThroughPowerLosses) {
+  start_filled_cluster(2, 10);
   return_north_after_overwrites(81, 400'000);
   run_for(5s);
   for (const PeerId node : {1, 5, 2, 6}) {
