@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "disk/aligned_buffer.h"
+#include "disk/file_holes.h"
 
 namespace twinstore {
 namespace {
@@ -66,13 +67,16 @@ int get_open_flags(FileAccess access) {
   return O_RDONLY | O_DIRECTORY;
 }
 
-int64_t get_hole_bytes(const struct stat& attributes) {
-  return std::max<int64_t>(0, attributes.st_size - (attributes.st_blocks * S_BLKSIZE));
-}
+bool is_sparse(const std::string& path) { return path.ends_with(kSparseFileExtension) || path.ends_with(".blob"); }
 
-int64_t get_used_size(const std::string& path, const struct stat& attributes) {
-  const bool is_sparse = path.ends_with(kSparseFileExtension) || path.ends_with(".blob");
-  return attributes.st_size - (is_sparse ? get_hole_bytes(attributes) : 0);
+// Which files have their holes counted, which reads their extents. Those of the others are estimated.
+enum class ExactHoles : uint8_t { kNone, kRecentFiles, kAll };
+
+int64_t get_used_size(const std::string& path, const struct stat& attributes, ExactHoles exact) {
+  if (!is_sparse(path)) return attributes.st_size;
+  const bool is_exact =
+      exact == ExactHoles::kAll || (exact == ExactHoles::kRecentFiles && may_have_preallocation(attributes));
+  return attributes.st_size - (is_exact ? count_hole_bytes(path, attributes) : estimate_hole_bytes(attributes));
 }
 
 bool is_counted_once(const std::string& path) {
@@ -80,11 +84,11 @@ bool is_counted_once(const std::string& path) {
 }
 
 // Without the holes, and the share of one link.
-int64_t get_size_or_zero(const fs::path& path) {
+int64_t get_size_or_zero(const fs::path& path, ExactHoles exact = ExactHoles::kAll) {
   struct stat attributes{};
   if (::stat(path.c_str(), &attributes) != 0 || !S_ISREG(attributes.st_mode)) return 0;
   const bool is_shared = is_counted_once(path) && attributes.st_nlink > 1;
-  return get_used_size(path, attributes) / (is_shared ? static_cast<int64_t>(attributes.st_nlink) : 1);
+  return get_used_size(path, attributes, exact) / (is_shared ? static_cast<int64_t>(attributes.st_nlink) : 1);
 }
 
 }  // namespace
@@ -207,7 +211,7 @@ Result<std::string> DiskFile::read_other_file() const {
                                            error);
     for (; !error && entry != end(entry) && paths.size() < kMaxOtherFileCount; entry.increment(error)) {
       // A file system may store a smaller file in its inode, which is cached.
-      if (entry->path() != path_ && get_size_or_zero(entry->path()) >= static_cast<int64_t>(kBlockBytes))
+      if (entry->path() != path_ && get_size_or_zero(entry->path(), ExactHoles::kNone) >= static_cast<int64_t>(kBlockBytes))
         paths.push_back(entry->path());
     }
   }));
@@ -278,19 +282,30 @@ Result<> DiskFile::truncate(uint64_t size) {
   });
 }
 
-Result<> DiskFile::punch_hole(ByteRange range) {
-  return perform_io(IoKind::kMetadata, 0, [&](const Lease& lease) -> Result<> {
-    struct stat before{};
-    struct stat after{};
-    if (::fstat(*lease, &before) != 0 ||
-        ::fallocate(*lease, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(range.offset),
-                    static_cast<off_t>(range.size)) != 0 ||
-        ::fstat(*lease, &after) != 0) {
-      return errno == EOPNOTSUPP ? Result<>() : make_io_error("punch a hole into", path_);
-    }
-    disk_.used_bytes_ -= get_hole_bytes(after) - get_hole_bytes(before);
-    return {};
-  });
+Result<> DiskFile::punch_holes(std::span<const ByteRange> ranges) {
+  const auto count_holes = [&](int64_t& hole_bytes) {
+    return perform_io(IoKind::kMetadata, 0, [&](const Lease& lease) -> Result<> {
+      struct stat attributes{};
+      if (::fstat(*lease, &attributes) != 0) return make_io_error("measure", path_);
+      hole_bytes = count_hole_bytes(*lease, attributes);
+      return {};
+    });
+  };
+  int64_t former_bytes = 0;
+  TWINSTORE_TRY_IO(count_holes(former_bytes));
+  for (const ByteRange& range : ranges) {
+    TWINSTORE_TRY_IO(perform_io(IoKind::kMetadata, 0, [&](const Lease& lease) -> Result<> {
+      if (::fallocate(*lease, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(range.offset),
+                      static_cast<off_t>(range.size)) == 0 ||
+          errno == EOPNOTSUPP)
+        return {};
+      return make_io_error("punch a hole into", path_);
+    }));
+  }
+  int64_t hole_bytes = 0;
+  TWINSTORE_TRY_IO(count_holes(hole_bytes));
+  disk_.used_bytes_ -= hole_bytes - former_bytes;
+  return {};
 }
 
 Result<> DiskFile::sync() {
@@ -428,10 +443,7 @@ Result<> Disk::link_file(const std::string& source, const std::string& target) {
 }
 
 Result<> Disk::punch_holes(const std::string& path, std::span<const ByteRange> ranges) {
-  const auto file = open_file(path, FileAccess::kUpdate);
-  TWINSTORE_TRY_IO(file);
-  for (const ByteRange& range : ranges) TWINSTORE_TRY_IO((*file)->punch_hole(range));
-  return {};
+  return open_file(path, FileAccess::kUpdate).and_then([&](const auto& file) { return file->punch_holes(ranges); });
 }
 
 Result<FileSize> Disk::measure_file(const std::string& path) {
@@ -440,7 +452,7 @@ Result<FileSize> Disk::measure_file(const std::string& path) {
     if (::stat(path.c_str(), &attributes) != 0) error.assign(errno, std::generic_category());
   }));
   return FileSize{static_cast<uint64_t>(attributes.st_size),
-                  static_cast<uint64_t>(get_used_size(path, attributes)), attributes.st_nlink,
+                  static_cast<uint64_t>(get_used_size(path, attributes, ExactHoles::kNone)), attributes.st_nlink,
                   attributes.st_ino};
 }
 
@@ -517,7 +529,7 @@ Result<uint64_t> Disk::measure_directory(const std::string& path) {
     if (!fs::exists(path, error)) return;
     fs::recursive_directory_iterator entry(path, fs::directory_options::skip_permission_denied, error);
     for (; !error && entry != end(entry); entry.increment(error))
-      total_bytes += get_size_or_zero(entry->path());
+      total_bytes += get_size_or_zero(entry->path(), ExactHoles::kRecentFiles);
   }));
   return total_bytes;
 }

@@ -48,7 +48,7 @@ struct ByteRange {
 
 struct FileSize {
   uint64_t logical_bytes = 0;
-  // Without the holes.
+  // Without the holes, as estimate_hole_bytes() has them.
   uint64_t used_bytes = 0;
   uint64_t link_count = 0;
   uint64_t inode = 0;
@@ -91,8 +91,8 @@ class DiskFile {
   Result<> lock_exclusively();
 
   Result<> truncate(uint64_t size);
-  // Frees the blocks of `range`, which then reads as zeros. Does nothing if the file system cannot.
-  Result<> punch_hole(ByteRange range);
+  // Frees the blocks of `ranges`, which then read as zeros. Does nothing if the file system cannot.
+  Result<> punch_holes(std::span<const ByteRange> ranges);
 
   [[nodiscard]] const std::string& get_path() const { return path_; }
   // The size when the file was opened, plus this object's writes.

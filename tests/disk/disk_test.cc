@@ -1,7 +1,9 @@
 #include "disk/disk.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <future>
@@ -179,6 +181,28 @@ TEST_F(DiskTest, SizeBelongsToOpenedFileWhileItsPathIsReplaced) {
     const auto file = disk_.open_file(path_, FileAccess::kRead).value();
     ASSERT_EQ(file->read(0, buffer).value(), file->get_size());
   }
+}
+
+// XFS gives a growing file such blocks by itself.
+TEST_F(DiskTest, BlocksBeyondTheEndOfAFileDoNotHideItsHoles) {
+  constexpr uint64_t kMebibyte = 1 << 20;
+  const std::string path = path_ + std::string(kSparseFileExtension);
+  const auto file = disk_.open_file(path, FileAccess::kCreate).value();
+  ASSERT_TRUE(file->append(std::string(16 * kMebibyte, 'x')));
+  const int descriptor = ::open(path.c_str(), O_WRONLY | O_CLOEXEC);
+  ASSERT_EQ(::fallocate(descriptor, FALLOC_FL_KEEP_SIZE, 16 * kMebibyte, 16 * kMebibyte), 0);
+  ::close(descriptor);
+  ASSERT_TRUE(file_->append("other"));
+
+  const std::array<ByteRange, 2> holes{{{2 * kMebibyte, 4 * kMebibyte}, {10 * kMebibyte, 6 * kMebibyte}}};
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(disk_.punch_holes(path, holes));
+    EXPECT_EQ(disk_.get_used_bytes(), (6 * kMebibyte) + 5);
+  }
+  ASSERT_TRUE(disk_.measure_usage());
+  EXPECT_EQ(disk_.get_used_bytes(), (6 * kMebibyte) + 5);
+  ASSERT_TRUE(disk_.remove_file(path));
+  EXPECT_EQ(disk_.get_used_bytes(), 5);
 }
 
 TEST_F(DiskTest, BitFlipChangesReadButNotFile) {
