@@ -206,6 +206,15 @@ class VolumeModelTest : public StoreFixture, public testing::WithParamInterface<
     run_loop_for(kIdleDuration);
   }
 
+  // One small entry for each sync pads the segments, so the log rewrites and merges them.
+  void log_small_commands(Volume& volume) {
+    for (uint64_t count = 50 + draw_below(200); count > 0; --count) {
+      log_command(volume, {.key = std::to_string(draw_below(12)), .seed = ++last_seed_, .size = 100});
+      wait_for_callback([&](Task done) { get_store().append(volume.space.volume, {}, std::move(done)); });
+    }
+    run_loop_for(draw_below(kIdleDuration / 1ms) * 1ms);
+  }
+
   // A crash or failure before the end leaves a volume that the model lacks, which the restart removes.
   void create_volume(const Volume* parent, bool is_awaited = true) {
     Volume volume{.space = {++last_volume_, static_cast<uint32_t>(draw_below(1000))}};
@@ -323,6 +332,8 @@ class VolumeModelTest : public StoreFixture, public testing::WithParamInterface<
       runtime_.step_wall_clock(draw_below(2) == 0 ? 1h : -1h);
     } else if (choice < 150) {
       run_loop_for(kIdleDuration / 2);
+    } else if (choice < 152) {
+      log_small_commands(volume);
     } else {
       run_loop_for(draw_below(3000) * 1us);
     }
