@@ -344,6 +344,25 @@ void record_scrub(RowEditor& row, const wire::VolumeReport* report) {
     *row.edit().mutable_last_scrub() = report->scrub();
 }
 
+// A copy that was rebuilt from nothing is as good as a new one on any other disk.
+void end_verdicts_of_emptied_copies(const PlanContext& context, RowEditor& row) {
+  const auto is_emptied = [&](DiskId disk) {
+    const DiskView& view = context.view.disks[disk];
+    return is_rebuilt(row.get(), disk) && view.report != nullptr &&
+           find_member(row.get().config(), disk)->incarnation() == view.report->incarnation() &&
+           std::ranges::count(view.report->emptied_volumes(), row.get().id()) > 0;
+  };
+  std::vector<DiskId> disks;
+  std::ranges::copy_if(row.get().last_scrub().mismatched_disks(), std::back_inserter(disks), is_emptied);
+  for (const DiskId disk : disks) {
+    wire::ScrubResult& scrub = *row.edit().mutable_last_scrub();
+    for (auto* marked : {scrub.mutable_mismatched_disks(), scrub.mutable_misforked_disks()})
+      marked->erase(std::remove(marked->begin(), marked->end(), disk), marked->end());
+    // This makes a scrub due, which would find a source that had been copied from it before the verdict.
+    scrub.add_absent_disks(disk);
+  }
+}
+
 // `volume` is the row before this revision, whose new epoch may forget the full copy of an emptied disk.
 void record_former_copies(const PlanContext& context, const wire::VolumeInfo& volume, RowEditor& row,
                           bool is_degraded) {
@@ -459,6 +478,7 @@ std::optional<wire::VolumeInfo> plan_volume(PlanContext& context, const wire::Vo
       current_report->first_absent_version() > volume.config().first_absent_version())
     row.edit().mutable_config()->set_first_absent_version(current_report->first_absent_version());
   reconfigure(context, row, current_report);
+  end_verdicts_of_emptied_copies(context, row);
   const bool is_degraded = !has_target_copies(context, row.get());
   if (is_degraded != (row.get().degraded_since_seconds() != 0)) {
     row.edit().set_degraded_since_seconds(is_degraded ? std::max<uint64_t>(1, context.wall_micros / 1'000'000)

@@ -55,6 +55,8 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   [[nodiscard]] uint32_t get_blocked_count() const { return owner_ ? owner_->get_blocked_count() : 0; }
   // Adds this volume to its disk's `excluding_volumes`, if it is one. Call in the order of the volumes.
   void report_exclusion(wire::NodeReport& report);
+  // See wire::DiskReport::emptied_volumes.
+  [[nodiscard]] bool was_emptied_after_verdict() const { return was_emptied_after_verdict_; }
   // Whether it is an owner with foreign cells, or with something to tell the planner of splits.
   [[nodiscard]] bool has_split_work() const;
   void report_split_state(wire::NodeReport& report) const;
@@ -112,6 +114,7 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   // The takeover of `owner_` has begun.
   bool is_taking_over_ = false;
   std::unique_ptr<ReadOnlyOwner> read_only_owner_;
+  bool was_emptied_after_verdict_ = false;
   // According to the map.
   bool is_outvoted_ = false;
   Epoch salvage_epoch_ = 0;

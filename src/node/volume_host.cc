@@ -537,16 +537,21 @@ Timestamp VolumeHost::compute_required_timestamp_floor() {
 
 bool VolumeHost::report_copy(HostedVolume& copy, wire::NodeReport& report) const {
   const wire::VolumeInfo& row = context_.map.get_volume(get_volume(copy));
-  const bool is_waiting = !has_working_copy(context_.map, row);
-  if (is_waiting && !unlisted_copies_.contains({row.id(), copy.get_disk()})) {
+  const auto get_disk_report = [&]() -> wire::DiskReport& {
     const auto disk = std::ranges::find(*report.mutable_disks(), copy.get_disk(), &wire::DiskReport::id);
     TWINSTORE_CHECK(disk != report.mutable_disks()->end());
-    *disk->add_waiting_copies() = make_inventory_entry(copy);
-  }
+    return *disk;
+  };
+  const bool is_waiting = !has_working_copy(context_.map, row);
+  if (is_waiting && !unlisted_copies_.contains({row.id(), copy.get_disk()}))
+    *get_disk_report().add_waiting_copies() = make_inventory_entry(copy);
+  const HostedRecordVolume* record_copy = as_record_volume(row.id(), &copy);
+  const bool was_emptied = record_copy != nullptr && record_copy->was_emptied_after_verdict();
+  if (was_emptied) get_disk_report().add_emptied_volumes(row.id());
   ReplicatedVolume& replication = copy.get_replication();
   const bool is_unmirrored = has_unmirrored_snapshot(copy);
   if (is_unmirrored) report.add_unmirrored_snapshot_volumes(row.id());
-  if (!replication.is_owner()) return is_waiting || is_unmirrored;
+  if (!replication.is_owner()) return is_waiting || is_unmirrored || was_emptied;
   // The owner's own sync may activate an epoch.
   bool needs_report =
       is_waiting || is_unmirrored || !copy.is_serving() || row.activated_epoch() < row.config().epoch();

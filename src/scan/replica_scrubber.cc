@@ -7,6 +7,7 @@
 #include <array>
 
 #include "cluster/outvoted_copy.h"
+#include "cluster/timestamp_samples.h"
 #include "common/check.h"
 #include "transaction/foreign_cell_purger.h"
 
@@ -28,6 +29,16 @@ constexpr Duration kForkCheckRetryDelay = 20s;
 
 uint64_t get_wall_seconds(const Runtime& runtime) { return runtime.get_wall_micros() / 1'000'000; }
 
+// Each copy drops expired outcomes at its own time, so a scrub omits those of the retention's oldest quarter.
+Timestamp get_min_outcome_version(const NodeContext& context) {
+  const auto& samples = context.map.get_settings().timestamp_samples();
+  // A forced recovery may have brought back outdated samples. A wrong clock only omits more outcomes.
+  const uint64_t max_age_micros = std::max(samples.size(), kDaySampleCount) * kTimestampSampleInterval * 3 / 4 / 1us;
+  const uint64_t wall_micros = context.runtime.get_wall_micros();
+  return std::max({Timestamp{1}, wall_micros - std::min(wall_micros, max_age_micros),
+                   samples.empty() ? 0 : samples[samples.size() / 4]});
+}
+
 // Whether a scrub of `volume` would lack a marked copy, or a copy of a site's target.
 bool has_absent_copy(const ClusterMap& map, const wire::VolumeInfo& volume) {
   std::array<uint32_t, 2> in_sync_counts{};
@@ -41,14 +52,7 @@ bool has_absent_copy(const ClusterMap& map, const wire::VolumeInfo& volume) {
   });
 }
 
-// Whether the outvoted copy on `disk` began to copy the volume after its verdict, and is in sync.
-bool is_rebuilt(const wire::VolumeInfo& volume, DiskId disk) {
-  const wire::Member* member = find_member(volume.config(), disk);
-  return is_outvoted(volume, disk) && member != nullptr && member->is_in_sync() &&
-         member->copy_start_epoch() > volume.last_scrub().epoch();
-}
-
-// Only a scrub makes such a copy usable again, so absent copies do not defer that scrub.
+// A rebuilt copy that was not empty is usable only after a scrub, so absent copies do not defer that scrub.
 bool has_rebuilt_copy(const wire::VolumeInfo& volume) {
   return std::ranges::any_of(volume.last_scrub().mismatched_disks(),
                              [&](DiskId disk) { return is_rebuilt(volume, disk); });
@@ -68,6 +72,14 @@ void retain_verdicts(const wire::VolumeInfo& volume, wire::ScrubResult& result) 
   result.set_has_majority(true);
 }
 
+// Whether the last scrub of `volume` lacked a copy that is in sync now.
+bool has_skipped_copy(const wire::VolumeInfo& volume) {
+  return std::ranges::any_of(volume.last_scrub().absent_disks(), [&](DiskId disk) {
+    const wire::Member* member = find_member(volume.config(), disk);
+    return member != nullptr && member->is_in_sync();
+  });
+}
+
 // Whether `volume` is a split's child with a member that no fork check has covered, or whose disk was damaged
 // since.
 bool needs_fork_check(const ClusterMap& map, const wire::VolumeInfo& volume) {
@@ -75,10 +87,10 @@ bool needs_fork_check(const ClusterMap& map, const wire::VolumeInfo& volume) {
   const auto is_unchecked = [&](const wire::Member& member) {
     return last.fork_check_revision() == 0 ||
            (member.is_in_sync() &&
-            (map.get_disk(member.disk()).trusted_since_revision() > last.fork_check_revision() ||
-             std::ranges::count(last.absent_disks(), member.disk()) > 0));
+            map.get_disk(member.disk()).trusted_since_revision() > last.fork_check_revision());
   };
-  return volume.has_origin() && std::ranges::any_of(volume.config().members(), is_unchecked);
+  return volume.has_origin() &&
+         (has_skipped_copy(volume) || std::ranges::any_of(volume.config().members(), is_unchecked));
 }
 
 // A comparison without the stale copies could clear the finding, or lose the majority.
@@ -93,6 +105,7 @@ ReplicaScrubber::Scrub::Scrub(const NodeContext& context, const wire::VolumeInfo
     : volume(info.id()),
       epoch(info.config().epoch()),
       snapshot(context.runtime.generate_random() | 1),
+      min_outcome_version(get_min_outcome_version(context)),
       opener(context, snapshot, {volume}, WorkClass::kScrub) {
   for (const wire::Member& member : info.config().members()) {
     if (member.is_in_sync()) copies[member.disk()].progress_time = context.runtime.now();
@@ -113,9 +126,13 @@ bool ReplicaScrubber::is_due(const wire::VolumeInfo& volume) const {
   const wire::ScrubResult& last = volume.last_scrub();
   // The differing copy may have been replaced.
   if (!last.mismatched_disks().empty() && last.epoch() != volume.config().epoch()) return true;
+  if (has_skipped_copy(volume)) return true;
   const uint64_t period = std::max<int64_t>(1, interval_ / 1s);
   const uint64_t offset = period * volume.id() / (context_.map.get_volumes().size() + 1);
-  const uint64_t last_seconds = last.time_seconds() != 0 ? last.time_seconds() : start_seconds_;
+  // A volume's first scrub stays due if its owner restarts.
+  const uint64_t creation_seconds = context_.map.get_settings().creation_micros() / 1'000'000;
+  const uint64_t first_seconds = creation_seconds == 0 ? start_seconds_ : std::min(start_seconds_, creation_seconds);
+  const uint64_t last_seconds = last.time_seconds() != 0 ? last.time_seconds() : first_seconds;
   const uint64_t last_cycle = (last_seconds + offset) / period;
   const uint64_t cycle = (get_wall_seconds(context_.runtime) + offset) / period;
   // A result from the far future was taken with a wrong clock.
@@ -140,7 +157,9 @@ void ReplicaScrubber::start_next_scrub() {
         !(is_due(volume) || (needs_fork_check(context_.map, volume) && can_check_fork(volume)))) {
       continue;
     }
-    const bool may_skip_log_only = has_rebuilt_copy(volume);
+    // Three copies can outvote one, as a scrub that was lost with its owner may have.
+    const bool may_skip_log_only =
+        has_rebuilt_copy(volume) || std::ranges::count_if(config.members(), &wire::Member::is_in_sync) >= 3;
     // A rebuild comes first.
     const bool is_ready = volume.activated_epoch() == config.epoch() && config.members_size() >= 2 &&
                           std::ranges::all_of(config.members(), [&](const wire::Member& member) {
@@ -217,12 +236,18 @@ void ReplicaScrubber::request_page(DiskId disk, Copy& copy) {
   read.set_call_id(copy.call_id);
   read.set_snapshot_id(scrub_->snapshot);
   read.set_start_key(copy.next_key);
-  read.set_end_key(std::string(kEndRecordKey));
+  read.set_end_key(std::string(copy.is_at_outcomes() ? kFirstRecordKey : kEndRecordKey));
   read.set_max_count(kPageRecordCount);
   read.set_max_bytes(kPageBytes);
   read.set_priority(static_cast<uint32_t>(WorkClass::kScrub));
   read.set_is_digest(true);
-  if (scrub_->checks_fork) *read.mutable_checked_share() = context_.map.get_key_share(scrub_->volume);
+  if (copy.is_at_outcomes()) {
+    read.set_min_digested_version(scrub_->min_outcome_version);
+    // A split purges no outcomes.
+    *read.mutable_share() = context_.map.get_key_share(scrub_->volume);
+  } else if (scrub_->checks_fork) {
+    *read.mutable_checked_share() = context_.map.get_key_share(scrub_->volume);
+  }
   context_.send_to_disk(disk, Lane::kData, std::move(message));
 }
 
@@ -241,13 +266,20 @@ void ReplicaScrubber::handle_read_reply(const wire::ScanReadReply& reply) {
       copy.send_time = now + 5 * kTickInterval;
       return;
     }
-    scrub_->checks_fork &= reply.has_has_foreign_record();
-    copy = {.next_key = reply.next_key(),
-            .digest = copy.digest + reply.digest(),
-            .has_foreign_record = copy.has_foreign_record || reply.has_foreign_record(),
-            .send_time = now + Duration(1s) * static_cast<int64_t>(reply.digested_bytes()) /
-                                   static_cast<int64_t>(kBytesPerSecond),
-            .progress_time = now};
+    if (copy.is_at_outcomes()) {
+      scrub_->compares_outcomes &= reply.has_all_digested_versions();
+      copy.outcome_digest += reply.digest();
+      copy.next_key = reply.next_key().empty() || !scrub_->compares_outcomes ? kFirstRecordKey : reply.next_key();
+    } else {
+      scrub_->checks_fork &= reply.has_has_foreign_record();
+      copy.digest += reply.digest();
+      copy.has_foreign_record |= reply.has_foreign_record();
+      copy.next_key = reply.next_key();
+    }
+    copy.call_id = 0;
+    copy.send_time =
+        now + Duration(1s) * static_cast<int64_t>(reply.digested_bytes()) / static_cast<int64_t>(kBytesPerSecond);
+    copy.progress_time = now;
   }
 }
 
@@ -294,10 +326,13 @@ void ReplicaScrubber::record_result() {
     if (!scrub_->copies.contains(disk)) result.add_absent_disks(disk);
   }
   const std::vector<DiskId> voters = select_voters(result);
+  const auto get_digest = [this](const Copy& copy) {
+    return copy.digest + (scrub_->compares_outcomes ? copy.outcome_digest : 0);
+  };
   std::map<uint64_t, size_t> digest_counts;
-  for (const DiskId disk : voters) ++digest_counts[scrub_->copies.at(disk).digest];
+  for (const DiskId disk : voters) ++digest_counts[get_digest(scrub_->copies.at(disk))];
   for (const auto& [disk, copy] : scrub_->copies) {
-    if (2 * digest_counts[copy.digest] > voters.size()) {
+    if (2 * digest_counts[get_digest(copy)] > voters.size()) {
       result.set_has_majority(true);
     } else {
       result.add_mismatched_disks(disk);

@@ -13,7 +13,7 @@ namespace twinstore {
 
 // Compares the in-sync copies of each volume that this node owns, once per interval and one volume at a
 // time. Every copy digests the same snapshot, so writes continue and only digests cross the network.
-// It finds what checksums cannot: copies that are each intact but hold different records.
+// It finds what checksums cannot: copies that are each intact but hold different records or outcomes.
 //
 // A split's child also needs a fork check, which is a scrub that looks for foreign records. Release 0.3.0
 // could fork a child again from the purged parent, on a disk whose log was damaged, and rebuilds spread such
@@ -36,9 +36,12 @@ class ReplicaScrubber {
 
  private:
   struct Copy {
+    [[nodiscard]] bool is_at_outcomes() const { return next_key < kFirstRecordKey; }
+
     // Empty once the whole volume is digested.
-    std::string next_key{kFirstRecordKey};
+    std::string next_key{kFirstOutcomeKey};
     uint64_t digest = 0;
+    uint64_t outcome_digest = 0;
     bool has_foreign_record = false;
     // Of the current page; 0 before its first request.
     uint64_t call_id = 0;
@@ -52,11 +55,14 @@ class ReplicaScrubber {
     const VolumeId volume;
     const Epoch epoch;
     const SnapshotId snapshot;
+    const Timestamp min_outcome_version;
     SnapshotOpener opener;
     std::map<DiskId, Copy> copies;
     Time lease_renewal_time{};
     // Cleared when a copy's node is too old to answer.
     bool checks_fork = false;
+    // Likewise, and when a compared outcome may have expired.
+    bool compares_outcomes = true;
     // If not, it runs only for its fork check.
     bool is_due = false;
   };

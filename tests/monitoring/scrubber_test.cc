@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/outvoted_copy.h"
+#include "common/keys.h"
 #include "sim/scenario.h"
 
 namespace twinstore::sim {
@@ -122,6 +123,36 @@ TEST_F(ScrubberTest, NamesBothCopiesOfPlainMirror) {
   get_member_disk(1).alter_cell(volume_, kKey, std::nullopt);
   ASSERT_TRUE(wait_for_scrub());
   EXPECT_EQ(get_mismatched_disks().size(), 2);
+}
+
+TEST_F(ScrubberTest, NamesCopyThatLacksAnOutcome) {
+  start_cluster(2);
+  v1::CommitRequest request;
+  request.set_transaction_id("id");
+  request.set_outcome_key(kKey);
+  v1::Mutation& mutation = *request.add_mutations();
+  mutation.set_key(kKey);
+  mutation.mutable_put()->set_text("text");
+  ASSERT_TRUE(scenario_->commit(request));
+  ASSERT_TRUE(wait_for_scrub());
+  Disk& disk = get_member_disk(1);
+  const std::string key = disk.get_visible_cells().find_volume(volume_)->generations.begin()->second.begin()->first;
+  ASSERT_TRUE(key.starts_with(kFirstOutcomeKey));
+  disk.alter_cell(volume_, key, std::nullopt);
+  ASSERT_TRUE(wait_for_scrub());
+  EXPECT_EQ(get_mismatched_disks(), std::vector{disk.get_id()});
+}
+
+TEST_F(ScrubberTest, ComparesThreeCopiesWhileTheLostOwnerIsExpectedBack) {
+  start_cluster(2);
+  Disk& disk = get_member_disk(3);
+  // Each node has the id of its disk.
+  scenario_->get_cluster().get_machine(get_volume().config().owner()).pause();
+  scenario_->get_world().run_for(3s);
+  invert_last_bit(disk);
+  scenario_->get_world().run_for(15s);
+  ASSERT_TRUE(std::ranges::any_of(get_volume().config().members(), &wire::Member::is_log_only));
+  EXPECT_EQ(get_mismatched_disks(), std::vector{disk.get_id()});
 }
 
 TEST_F(ScrubberTest, DigestsValueLongerThanPage) {

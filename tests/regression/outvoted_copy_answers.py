@@ -2,6 +2,7 @@
 
 --cut-off       The volume splits during the scrub, and the link is cut. The copy answers the child's scan for good.
 --owner-change  The owner dies before the controllers have its verdict. The outvoted copy becomes the owner.
+--rebuilt       The opposite (S5): the copy is wiped and rebuilt, and as the last one answers nothing.
 """
 
 import ctypes
@@ -125,4 +126,27 @@ def check_owner_change() -> bool:
         return bool(record["value"]["text"] != "right")
 
 
-run_script(check_cut_off if "--cut-off" in sys.argv else check_owner_change)
+def check_rebuilt() -> bool:
+    def get_replica_state() -> str | None:
+        replicas = lab.list_volumes("north", "south-02")[0]["replicas"]
+        return next((replica["state"] for replica in replicas if replica["disk"] == f"{NODE}-d01"), None)
+
+    with Lab(LAB_OPTIONS) as lab:
+        start_with_altered_copy(lab)
+        wait_until(lambda: "REPLICA_MISMATCH" in lab.describe_health(), "the map has the verdict")
+        lab.inject_fault("kill", "site:north")
+        lab.commit_mutations(make_put(PREFIX + "outage", "right"), node="south-02", retry_s=60)
+        lab.inject_fault("kill", f"node:{NODE}")
+        wait_until(lambda: get_replica_state() != "REPLICA_STATE_IN_SYNC", "the copy is evicted")
+        lab.inject_fault("wipe", f"disk:{NODE}-d01")
+        lab.inject_fault("start", f"node:{NODE}")
+        wait_until(lambda: get_replica_state() == "REPLICA_STATE_IN_SYNC", "the copy is rebuilt", 120, 0.05)
+        lab.inject_fault("fail", "disk:south-02-d01")
+        poll_until(lambda: lab.send_request(NODE, "Get", {"keys": [KEY]}).code == "ok", 40)
+        reply = lab.send_request(NODE, "Get", {"keys": [KEY]})
+        print(f"the last copy answers: {reply}")
+        return reply.code != "ok" or reply.body["records"][0]["value"]["text"] != "right"
+
+
+CHECKS = {"--cut-off": check_cut_off, "--owner-change": check_owner_change, "--rebuilt": check_rebuilt}
+run_script(CHECKS[sys.argv[1]])

@@ -32,6 +32,20 @@ class OutvotedCopyTest : public ScenarioTest {
     disk.alter_cell(1, kKey, cell);
   }
 
+  // As damage to a disk does, which keeps the cells. Only a scrub can then end the copy's verdict.
+  void renew_uuid(DiskId id) {
+    Disk& disk = get_cluster().get_disk(id);
+    DiskImage image = disk.get_image();
+    image.cells = disk.get_visible_cells();
+    image.uuid.clear();
+    disk.restore_image(std::move(image));
+  }
+
+  void correct_cell_and_renew_uuid() {
+    alter_cell(altered_disk_);
+    renew_uuid(altered_disk_);
+  }
+
   [[nodiscard]] bool wait_for_new_owner() {
     return wait_until([&] { return get_owner() == sibling_disk_ && is_activated(); });
   }
@@ -189,6 +203,46 @@ TEST_F(UnrecordedVerdictTest, OutlastsALaterScrubWithoutTheOutvotedCopy) {
   EXPECT_TRUE(wait_until([&] { return is_outvoted(get_volume(), altered_disk_); }));
 }
 
+// The first scrub of the volume is lost with its owner, and the next regular one is two minutes away.
+class InterruptedScrubTest : public ScenarioTest {
+ protected:
+  void SetUp() override {
+    start_cluster({.nodes_per_site = 2, .groups_per_site = 2, .scrub_interval = 120s});
+    ASSERT_TRUE(put_text("right"));
+    const auto is_digest = [](const Message& message) {
+      return message.scan_read().is_digest() && message.scan_read().volume() == 1;
+    };
+    const auto digest_count = count_messages(is_digest);
+    digests_ = hold_selected_messages(is_digest);
+    for (Duration elapsed{}; *digest_count == 0; elapsed += 1s) {
+      ASSERT_LE(elapsed, 120s);
+      run_for(1s);
+    }
+    ASSERT_EQ(get_volume().last_scrub().time_seconds(), 0);
+  }
+
+  FaultId digests_ = 0;
+};
+
+TEST_F(InterruptedScrubTest, IsRepeatedAfterAllNodesHaveRestarted) {
+  cut_power({1, 2, 3, 4});
+  get_network().remove_fault(digests_);
+  restart({1, 2, 3, 4});
+  run_for(30s);
+  EXPECT_NE(get_volume().last_scrub().time_seconds(), 0);
+}
+
+TEST_F(InterruptedScrubTest, IsRepeatedOnceTheLostOwnerHasReturned) {
+  const DiskId owner = get_owner();
+  cut_power({owner});
+  get_network().remove_fault(digests_);
+  run_for(20s);
+  ASSERT_EQ(std::ranges::count(get_volume().last_scrub().absent_disks(), owner), 1);
+  restart({owner});
+  run_for(30s);
+  EXPECT_TRUE(get_volume().last_scrub().absent_disks().empty());
+}
+
 using MatchingCopyTest = ScenarioTest;
 
 TEST_F(MatchingCopyTest, ServesAScanWithoutItsOwnerAfterAScrubThatNoQuorumRecorded) {
@@ -315,27 +369,39 @@ TEST_F(OutvotedCopyTest, IsNotCountedAsHealthy) {
 TEST_F(OutvotedCopyTest, ServesAfterARebuildWhileAnotherCopyIsStale) {
   ASSERT_TRUE(wait_for_new_owner());
   cut_link();
-  get_cluster().get_disk(altered_disk_).wipe();
+  correct_cell_and_renew_uuid();
   ASSERT_TRUE(wait_until([&] { return !is_mismatched(get_volume(), altered_disk_); }));
   get_cluster().get_disk(sibling_disk_).fail();
   run_for(3s);
   EXPECT_EQ(read_value().text(), "right");
 }
 
-// Known issue S5: only a scrub ends the verdict, and a scrub needs another copy.
-TEST_F(OutvotedCopyTest, RebuiltCopyIsExpectedToServeNoReadBeforeAScrub) {
-  ASSERT_TRUE(wait_for_new_owner());
-  cut_link();
-  const FaultId digests =
-      hold_selected_messages([](const Message& message) { return message.scan_read().is_digest(); });
-  get_cluster().get_disk(altered_disk_).wipe();
-  ASSERT_TRUE(wait_until([&] { return !is_in_sync(altered_disk_); }));
-  ASSERT_TRUE(wait_until([&] { return is_in_sync(altered_disk_) && is_activated(); }));
-  get_cluster().get_disk(sibling_disk_).fail();
-  get_network().remove_fault(digests);
-  ASSERT_FALSE(get_scenario().get(kKey, kFailoverTimeout)) << "the bug is fixed: require the record";
-  ASSERT_TRUE(is_outvoted(get_volume(), altered_disk_));
-  GTEST_SKIP() << "expected failure: a volume whose last copy was rebuilt after its verdict serves no read";
+// No scrub finishes, and the only other copy fails once the outvoted one is in sync again.
+class RebuiltCopyTest : public OutvotedCopyTest {
+ protected:
+  void rebuild_as_last_copy(const std::function<void()>& replace_disk) {
+    ASSERT_TRUE(wait_for_new_owner());
+    cut_link();
+    hold_selected_messages([](const Message& message) { return message.scan_read().is_digest(); });
+    replace_disk();
+    ASSERT_TRUE(wait_until([&] { return !is_in_sync(altered_disk_); }));
+    ASSERT_TRUE(wait_until([&] { return is_in_sync(altered_disk_) && is_activated(); }));
+    get_cluster().get_disk(sibling_disk_).fail();
+  }
+};
+
+TEST_F(RebuiltCopyTest, ServesIfItWasEmpty) {
+  ASSERT_NO_FATAL_FAILURE(rebuild_as_last_copy([&] { get_cluster().get_disk(altered_disk_).wipe(); }));
+  const Result<v1::Record> record = get_scenario().get(kKey, kFailoverTimeout);
+  ASSERT_TRUE(record) << record.error().message;
+  EXPECT_EQ(record->value().text(), "right");
+}
+
+TEST_F(RebuiltCopyTest, StaysOutvotedIfItKeptItsCells) {
+  ASSERT_NO_FATAL_FAILURE(rebuild_as_last_copy([&] { renew_uuid(altered_disk_); }));
+  run_for(10s);
+  expect_no_answer();
+  EXPECT_TRUE(is_outvoted(get_volume(), altered_disk_));
 }
 
 TEST_F(OutvotedCopyTest, PartialScrubKeepsTheMarkOfAnAbsentCopy) {
@@ -343,7 +409,7 @@ TEST_F(OutvotedCopyTest, PartialScrubKeepsTheMarkOfAnAbsentCopy) {
   alter_cell(3);
   ASSERT_EQ(wait_for_mismatched_disks(), (std::vector<DiskId>{altered_disk_, 3}));
   cut_power({3});
-  get_cluster().get_disk(altered_disk_).wipe();
+  correct_cell_and_renew_uuid();
   ASSERT_TRUE(wait_until([&] { return !is_mismatched(get_volume(), altered_disk_); }));
   EXPECT_TRUE(is_outvoted(get_volume(), 3));
 }
@@ -354,7 +420,7 @@ TEST_F(OutvotedCopyTest, PartialScrubWithoutAMajorityKeepsTheVerdict) {
   run_for(3s);
   alter_cell(4);
   const Epoch epoch = get_volume().last_scrub().epoch();
-  get_cluster().get_disk(altered_disk_).wipe();
+  correct_cell_and_renew_uuid();
   ASSERT_TRUE(wait_until([&] { return get_volume().last_scrub().epoch() > epoch; }));
   EXPECT_TRUE(is_outvoted(get_volume(), altered_disk_));
   EXPECT_FALSE(is_outvoted(get_volume(), sibling_disk_));

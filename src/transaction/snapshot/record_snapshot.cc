@@ -225,7 +225,9 @@ wire::ScanReadReply RecordSnapshot::merge_page(const wire::ScanRead& read, CellP
       record.mutable_value()->set_integer(static_cast<int64_t>(record.value().integer() + applied->delta));
       record.set_version(std::max(record.version(), applied->add_version));
     }
-    if (record.version() == 0 || !contains_cell(read.share(), key)) continue;
+    if (record.version() == 0 || record.version() < read.min_digested_version() ||
+        !contains_cell(read.share(), key))
+      continue;
     // It reaches no limit, so the reply covers the whole page, as the consumed cells do.
     if (read.is_aggregate()) {
       totals.add_record(record.value().has_integer() ? std::optional(record.value().integer())
