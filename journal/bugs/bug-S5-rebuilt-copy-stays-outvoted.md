@@ -12,6 +12,11 @@ Model-written. A model that tested the fix of E5 found it: `copies/rebuilt_copy_
 
 **Tests.** `ServesAfterARebuildWhileAnotherCopyIsStale`, `PartialScrub*`, `ComparesRebuiltCopyBesideLogOnlyMember`. `EqualSiblingDoesNotEndTheVerdictInALinkCut` guards against the second rejected fix.
 
-**Limit.** The rebuilt copy is unusable until that scrub finishes, and stays so if every other copy fails first. Status does not count it meanwhile.
+**What that left.** The rebuilt copy was unusable until that scrub finished, and stayed so if every other copy failed first. A new copy on any other disk serves at once.
 
-**Expected failure.** `OutvotedCopyTest.RebuiltCopyIsExpectedToServeNoReadBeforeAScrub`.
+**Second fix.** The missing evidence is on the node: it lists an outvoted copy in `emptied_volumes` once it has seen it without an applied entry. The controller removes the mark in the revision that makes this incarnation in sync.
+It does not remove it earlier, because the emptied directory may be replaced by the former one. The disk becomes an absent one of that scrub, so a scrub still follows.
+
+**Limit.** The evidence is in memory. After a restart between the snapshot's installation and the promotion, or on a node of 0.3.0, the copy waits for the scrub as before. So does a copy that kept its cells.
+
+**Tests.** `RebuiltCopyTest`, and `regression/outvoted_copy_answers.py --rebuilt`, which fails before the fix. Three tests of the partial scrub now renew the disk's UUID instead of wiping it, since a wipe no longer reaches that path.

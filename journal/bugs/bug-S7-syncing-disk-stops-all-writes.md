@@ -1,6 +1,6 @@
 # S7: a returning site fills its disks, and the intact site refuses writes
 
-Model-written. Found by a model that tested the space and overload fixes. Shortened. [Postponing returning copies](../decisions/postponed-copies.md) fixed it for volumes with full copies in two disk groups; this page has the earlier attempts.
+Model-written. Found by a model that tested the space and overload fixes. Shortened. [Postponing returning copies](../decisions/postponed-copies.md) fixed it, first for volumes with full copies in two disk groups, and then [beside one full copy](../decisions/postponed-copies.md#beside-one-full-copy) (`Q2_ReturningSecondCopiesNeitherStopWritesNorAreDeleted`). This page has the earlier attempts.
 
 **How it showed.** Disks of 200 MiB were 77% full. North returned over a 24 Mb/s link under 0.9 MB/s of overwrites, and reached 95%. All puts were refused for about 16 s.
 

@@ -77,9 +77,27 @@ So few runs cannot prove a lower rate; the deterministic tests cover the rules. 
 - New writes of a postponed volume stay in one site for longer, and repair priorities do not order the postponed copies.
 - On disks above 85% − s, even a short outage is caught up one copy at a time.
 
+## Beside one full copy
+
+The first version never postponed the returning copy of a volume whose full copies are in one disk group, because commits need it as their second failure domain. But they had another during the outage: an unfinished replacement, or a log-only member.
+That member now stays, or joins again, while the copy is postponed. If no disk of the full copy's site has room even for the log, all returning copies join as before. Such volumes get a disk's slot before those with two full copies.
+
+Not built: a log on another disk of the returning site. It would keep the writes in two sites, but takes the space that those disks need for their own snapshots.
+
+| One copy per site, South's replacements unfinished. One run each. | Before | After |
+|---|---|---|
+| Simulator, North 74% full, values of 3,000 bytes | Peak 90% | Peak 88% |
+| The same with 6,000 bytes | Puts refused | Peak 91%, no refusal |
+| Simulator, 81% full | Puts refused | Peak 92%, no refusal |
+| Simulator, 86% full, on disks of 3 MB | Puts refused | Puts refused, later |
+| Lab, 86% full, 0.5 MB/s over 12 Mb/s | Peak 91%, healthy after 81 s | Peak 87%, still catching up after 90 s |
+| Lab, 91% full | Peak 95%, 19 of 520 commits failed, healthy after 78 s | Peak 91%, no failure; some copies were given up |
+
+The last row is the cost. South completed its replacements, which then trimmed the logs that North would have fetched, and no snapshot fitted. A site that returns a minute later meets the same.
+
 ## Remains
 
-- A volume whose full copies are in one disk group needs its returning copy as the second failure domain, so that copy is not postponed.
+- If neither site has room for the entries that arrive during the catch-up, puts are refused. Each of them is the second copy of an acknowledged write.
 - A site's trial can end between two copies, since it waits only for syncing members.
 - At 1 MB/s and values of 6,000 bytes, the first version still filled a simulated disk. Untrimmed logs alone moved the intact site's disks by 12% there.
 - The random seeds give their disks no sizes, so they reach only the rule of one returning member per site. `RebuildSpaceTest.Q2_*` cover the rest, and fail without the fix.
@@ -97,4 +115,4 @@ A former full copy keeps every new entry until it has closed its gap, and may ne
 | Over 90% | Leaves the write set again, unless it has the disk's largest unfinished snapshot. |
 
 A postponed copy is stale: it keeps its records, its entries and its partial snapshot, and no other disk replaces it. While a site's copies of a volume are all postponed, its writes are acknowledged as `TWO_DISK_GROUPS`, as during the outage.
-Postponed copies resume in order of their partial snapshots' size, whatever their repair priority, and the [estimate](../../docs/rebuild.md) omits them. If a volume has no full copies in two disk groups, its returning copies are never postponed.
+Postponed copies resume in order of their partial snapshots' size, whatever their repair priority, and the [estimate](../../docs/rebuild.md) omits them. If a volume had no full copies in two disk groups, its returning copies were never postponed.

@@ -30,8 +30,8 @@ inline bool is_misforked(const wire::VolumeInfo& volume, DiskId disk) {
   return std::ranges::count(volume.last_scrub().misforked_disks(), disk) > 0 && is_outvoted(volume, disk);
 }
 
-// Whether the outvoted copy on `disk` began to copy the volume after its verdict, and is in sync. It may still
-// have its former cells, as on a disk that got a new UUID after damage.
+// Whether the outvoted copy on `disk` began to copy the volume after its verdict, and is in sync. It may
+// still have its former cells, as on a disk that got a new UUID after damage.
 inline bool is_rebuilt(const wire::VolumeInfo& volume, DiskId disk) {
   const wire::Member* member = find_member(volume.config(), disk);
   return is_outvoted(volume, disk) && member != nullptr && member->is_in_sync() &&

@@ -261,7 +261,8 @@ class MemberSelector {
     const auto is_eligible = [&](const Copy& copy) {
       return get_slot(copy.disk).site == get_slot(full_disks.front()).site && !is_short_of_space(copy);
     };
-    if (!add_second_domain(RequiredRoom::kCopy, is_eligible) && !add_second_domain(RequiredRoom::kLog, is_eligible))
+    if (!add_second_domain(RequiredRoom::kCopy, is_eligible) &&
+        !add_second_domain(RequiredRoom::kLog, is_eligible))
       members_ = all_members;
   }
 

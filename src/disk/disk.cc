@@ -67,7 +67,9 @@ int get_open_flags(FileAccess access) {
   return O_RDONLY | O_DIRECTORY;
 }
 
-bool is_sparse(const std::string& path) { return path.ends_with(kSparseFileExtension) || path.ends_with(".blob"); }
+bool is_sparse(const std::string& path) {
+  return path.ends_with(kSparseFileExtension) || path.ends_with(".blob");
+}
 
 // Which files have their holes counted, which reads their extents. Those of the others are estimated.
 enum class ExactHoles : uint8_t { kNone, kRecentFiles, kAll };
@@ -76,7 +78,8 @@ int64_t get_used_size(const std::string& path, const struct stat& attributes, Ex
   if (!is_sparse(path)) return attributes.st_size;
   const bool is_exact =
       exact == ExactHoles::kAll || (exact == ExactHoles::kRecentFiles && may_have_preallocation(attributes));
-  return attributes.st_size - (is_exact ? count_hole_bytes(path, attributes) : estimate_hole_bytes(attributes));
+  return attributes.st_size -
+         (is_exact ? count_hole_bytes(path, attributes) : estimate_hole_bytes(attributes));
 }
 
 bool is_counted_once(const std::string& path) {
@@ -211,7 +214,8 @@ Result<std::string> DiskFile::read_other_file() const {
                                            error);
     for (; !error && entry != end(entry) && paths.size() < kMaxOtherFileCount; entry.increment(error)) {
       // A file system may store a smaller file in its inode, which is cached.
-      if (entry->path() != path_ && get_size_or_zero(entry->path(), ExactHoles::kNone) >= static_cast<int64_t>(kBlockBytes))
+      if (entry->path() != path_ &&
+          get_size_or_zero(entry->path(), ExactHoles::kNone) >= static_cast<int64_t>(kBlockBytes))
         paths.push_back(entry->path());
     }
   }));
@@ -443,7 +447,9 @@ Result<> Disk::link_file(const std::string& source, const std::string& target) {
 }
 
 Result<> Disk::punch_holes(const std::string& path, std::span<const ByteRange> ranges) {
-  return open_file(path, FileAccess::kUpdate).and_then([&](const auto& file) { return file->punch_holes(ranges); });
+  return open_file(path, FileAccess::kUpdate).and_then([&](const auto& file) {
+    return file->punch_holes(ranges);
+  });
 }
 
 Result<FileSize> Disk::measure_file(const std::string& path) {
@@ -452,8 +458,8 @@ Result<FileSize> Disk::measure_file(const std::string& path) {
     if (::stat(path.c_str(), &attributes) != 0) error.assign(errno, std::generic_category());
   }));
   return FileSize{static_cast<uint64_t>(attributes.st_size),
-                  static_cast<uint64_t>(get_used_size(path, attributes, ExactHoles::kNone)), attributes.st_nlink,
-                  attributes.st_ino};
+                  static_cast<uint64_t>(get_used_size(path, attributes, ExactHoles::kNone)),
+                  attributes.st_nlink, attributes.st_ino};
 }
 
 Result<bool> Disk::has_path(const std::string& path) {

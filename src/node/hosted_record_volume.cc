@@ -32,8 +32,8 @@ void HostedRecordVolume::apply_map() {
   if (std::exchange(salvage_epoch_, salvage_epoch) != salvage_epoch || was_outvoted)
     get_state().get_owner_snapshots() = {};
   if (is_outvoted_) snapshot_receiver_.cancel_transfers();
-  was_emptied_after_verdict_ =
-      is_outvoted_ && (was_emptied_after_verdict_ || get_replication().get_replica().get_applied().index == 0);
+  was_emptied_after_verdict_ = is_outvoted_ && (was_emptied_after_verdict_ ||
+                                                get_replication().get_replica().get_applied().index == 0);
   HostedVolume::apply_map();
   reject_misforked_base();
   if (!get_replication().is_owner() || std::exchange(tenure_, tenure) == tenure) return;

@@ -33,7 +33,8 @@ uint64_t get_wall_seconds(const Runtime& runtime) { return runtime.get_wall_micr
 Timestamp get_min_outcome_version(const NodeContext& context) {
   const auto& samples = context.map.get_settings().timestamp_samples();
   // A forced recovery may have brought back outdated samples. A wrong clock only omits more outcomes.
-  const uint64_t max_age_micros = std::max(samples.size(), kDaySampleCount) * kTimestampSampleInterval * 3 / 4 / 1us;
+  const uint64_t max_age_micros =
+      std::max(samples.size(), kDaySampleCount) * kTimestampSampleInterval * 3 / 4 / 1us;
   const uint64_t wall_micros = context.runtime.get_wall_micros();
   return std::max({Timestamp{1}, wall_micros - std::min(wall_micros, max_age_micros),
                    samples.empty() ? 0 : samples[samples.size() / 4]});
@@ -131,7 +132,8 @@ bool ReplicaScrubber::is_due(const wire::VolumeInfo& volume) const {
   const uint64_t offset = period * volume.id() / (context_.map.get_volumes().size() + 1);
   // A volume's first scrub stays due if its owner restarts.
   const uint64_t creation_seconds = context_.map.get_settings().creation_micros() / 1'000'000;
-  const uint64_t first_seconds = creation_seconds == 0 ? start_seconds_ : std::min(start_seconds_, creation_seconds);
+  const uint64_t first_seconds =
+      creation_seconds == 0 ? start_seconds_ : std::min(start_seconds_, creation_seconds);
   const uint64_t last_seconds = last.time_seconds() != 0 ? last.time_seconds() : first_seconds;
   const uint64_t last_cycle = (last_seconds + offset) / period;
   const uint64_t cycle = (get_wall_seconds(context_.runtime) + offset) / period;
@@ -269,7 +271,8 @@ void ReplicaScrubber::handle_read_reply(const wire::ScanReadReply& reply) {
     if (copy.is_at_outcomes()) {
       scrub_->compares_outcomes &= reply.has_all_digested_versions();
       copy.outcome_digest += reply.digest();
-      copy.next_key = reply.next_key().empty() || !scrub_->compares_outcomes ? kFirstRecordKey : reply.next_key();
+      copy.next_key =
+          reply.next_key().empty() || !scrub_->compares_outcomes ? kFirstRecordKey : reply.next_key();
     } else {
       scrub_->checks_fork &= reply.has_has_foreign_record();
       copy.digest += reply.digest();
@@ -277,8 +280,8 @@ void ReplicaScrubber::handle_read_reply(const wire::ScanReadReply& reply) {
       copy.next_key = reply.next_key();
     }
     copy.call_id = 0;
-    copy.send_time =
-        now + Duration(1s) * static_cast<int64_t>(reply.digested_bytes()) / static_cast<int64_t>(kBytesPerSecond);
+    copy.send_time = now + Duration(1s) * static_cast<int64_t>(reply.digested_bytes()) /
+                               static_cast<int64_t>(kBytesPerSecond);
     copy.progress_time = now;
   }
 }

@@ -136,7 +136,8 @@ TEST_F(ScrubberTest, NamesCopyThatLacksAnOutcome) {
   ASSERT_TRUE(scenario_->commit(request));
   ASSERT_TRUE(wait_for_scrub());
   Disk& disk = get_member_disk(1);
-  const std::string key = disk.get_visible_cells().find_volume(volume_)->generations.begin()->second.begin()->first;
+  const std::string key =
+      disk.get_visible_cells().find_volume(volume_)->generations.begin()->second.begin()->first;
   ASSERT_TRUE(key.starts_with(kFirstOutcomeKey));
   disk.alter_cell(volume_, key, std::nullopt);
   ASSERT_TRUE(wait_for_scrub());

@@ -5,7 +5,7 @@ set(emptied_disk_keeps_value_repairable_options remount declare-lost)
 
 set(mixed_load_fills_disks_options seed-1)
 
-set(outvoted_copy_answers_options cut-off owner-change)
+set(outvoted_copy_answers_options cut-off owner-change rebuilt)
 
 set(lost_object_changes_undo_scope_options chunk selected-segment first-segment)
 

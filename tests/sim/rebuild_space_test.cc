@@ -349,7 +349,8 @@ TEST_F(RebuildSpaceTest, Q2_SiteThatReturnsOverASlowLinkNeitherStopsWritesNorDel
 TEST_F(RebuildSpaceTest, Q2_ReturningSecondCopiesNeitherStopWritesNorAreDeleted) {
   start_filled_cluster(1, 10);
   const FaultId replacements = hold_selected_messages([](const Message& message) {
-    return message.has_fetch() && !is_commit_log(message.fetch().volume()) && message.fetch().target_disk() > 4;
+    return message.has_fetch() && !is_commit_log(message.fetch().volume()) &&
+           message.fetch().target_disk() > 4;
   });
   return_north_after_overwrites(81, 400'000);
   write_until_fully_redundant();

@@ -45,7 +45,8 @@ void serve_snapshot_read(const NodeContext& context, VolumeState& state, NodeId 
   if (snapshot->records->is_reading(sender, read)) return;
   snapshot->records->read(sender, read, [&context, sender, read](wire::ScanReadReply reply) {
     reply.set_has_all_digested_versions(read.min_digested_version() != 0 &&
-                                        read.min_digested_version() >= get_expiry_timestamp(context.map.get_settings()));
+                                        read.min_digested_version() >=
+                                            get_expiry_timestamp(context.map.get_settings()));
     send_scan_reply(context, sender, read, std::move(reply));
   });
 }
