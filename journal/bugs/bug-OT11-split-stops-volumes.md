@@ -21,6 +21,24 @@ With both labs on the same six CPUs at once, which saturated them, both builds f
 
 **Cost.** A disk forks at most one volume a second instead of four. That split took 29 s instead of 17 s; on fast disks it takes up to four times as long.
 
-**What remains.** One fork still stops its volume for those 75 operations. About 44 of them flush the parent, which could start before the split.
+**Second fix.** On a modelled hard disk, `strace` showed a new table's end being read up to twelve times, and background reads between any two of the fork's operations.
+A flush or fork now reads the end of a table once, the child's directory is synced once instead of three times, and background operations wait up to 2 ms for the fork's next one. The order of the commit points is unchanged.
 
-**Test.** `SlowerForkTest.DiskForksOneVolumeAtATime`, which fails without the fix.
+The longest commit while four volumes split into eight, on four modelled hard disks; each pair of builds alternated on a loaded machine:
+
+| Build | Seconds |
+|---|---|
+| 79dd4b22 | 0.84; 0.94; 1.15 |
+| Fewer reads and syncs | 0.69; 0.70; 0.73, and in the second pair 0.70; 0.66; 0.55 |
+| Background operations wait too | 0.47; 0.39; 0.57 |
+
+**What remains.** A fork still stops its volume for about 45 operations, and other counters' operations run between them.
+
+| Option | Why not |
+|---|---|
+| Flush the parent before the split | Any later write needs the same flush again. Its cost is in operations, not in bytes. |
+| Give the child log entries instead of a flush | They are scattered over the log, and the child's header would have to be an older one of the parent. |
+| Serve while the fork becomes durable | After a blackout the parent would have entries from after the split, so [S9](bug-LD2-damaged-log-reforks-child.md) would forbid the fork. |
+| Link and open the child's files beforehand | Not tried. It would leave about 17 operations, but needs a second phase in the map. |
+
+**Tests.** `SlowerForkTest.DiskForksOneVolumeAtATime`, `LookupCostTest.ForkReadsEachTableOnce` and `IoSequenceTest`. No test shows the remaining pause.

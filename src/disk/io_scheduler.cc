@@ -24,6 +24,13 @@ constexpr int kQueueDepth = 16;
 // Keeps the device's own queue short, so that a counter operation waits behind few others.
 constexpr int kMaxBackgroundCount = 3;
 constexpr Duration kPowerOffTimeout = 1s;
+// Background operations wait this long for a sequence's next operation. The sequence may need a mutex that
+// their threads hold.
+constexpr Duration kSequenceGap = 2ms;
+// And at most this long for its operation in progress.
+constexpr Duration kMaxSequenceWait = 100ms;
+
+thread_local int sequence_count = 0;
 
 Duration convert_seconds(double seconds) {
   constexpr double kMaxSeconds = 86400;
@@ -32,9 +39,14 @@ Duration convert_seconds(double seconds) {
 
 }  // namespace
 
+ScopedIoSequence::ScopedIoSequence() { ++sequence_count; }
+
+ScopedIoSequence::~ScopedIoSequence() { --sequence_count; }
+
 Result<> IoScheduler::perform(IoKind kind, size_t byte_count, absl::FunctionRef<Result<>()> operation) {
   Request request{
       .kind = kind, .byte_count = byte_count, .is_background = current_work_class != WorkClass::kCounter};
+  request.is_in_sequence = sequence_count > 0 && !request.is_background;
   Lock lock(mutex_);
   acquire_slot(lock, request);
   if (request.service_time > 0ns) sleep_until(lock, request.service_end, request.fault_generation);
@@ -70,6 +82,7 @@ Result<> IoScheduler::perform(IoKind kind, size_t byte_count, absl::FunctionRef<
   publish_stall_start();
   --admitted_count_;
   if (request.is_background) --background_count_;
+  if (request.is_in_sequence) hold_background_until(SteadyClock::now() + kSequenceGap);
   admit_waiters(lock);
   return result;
 }
@@ -130,7 +143,10 @@ bool IoScheduler::is_serial() const {
 
 bool IoScheduler::try_admit(Request& request) {
   if (admitted_count_ >= (is_serial() && faults_.is_hung ? 1 : kQueueDepth)) return false;
-  if (request.is_background && background_count_ >= kMaxBackgroundCount) return false;
+  if (request.is_background &&
+      (background_count_ >= kMaxBackgroundCount || SteadyClock::now() < background_hold_end_))
+    return false;
+  if (request.is_in_sequence) hold_background_until(SteadyClock::now() + kMaxSequenceWait);
   ++admitted_count_;
   if (request.is_background) ++background_count_;
   request.is_admitted = true;
@@ -146,8 +162,10 @@ void IoScheduler::acquire_slot(Lock& lock, Request& request) {
     const auto now = SteadyClock::now();
     admit_waiters(lock);
     if (request.is_admitted) return;
-    if (const auto service_end = serial_service_end_; service_end > now) {
-      request.wakeup->wait_until(lock, service_end);
+    const auto wakeup_time =
+        request.is_background ? std::max(serial_service_end_, background_hold_end_) : serial_service_end_;
+    if (wakeup_time > now) {
+      request.wakeup->wait_until(lock, wakeup_time);
     } else {
       request.wakeup->wait(lock);
     }
@@ -169,6 +187,13 @@ void IoScheduler::admit_waiters(Lock& lock) {
   lock.unlock();
   for (const Wakeup& wakeup : wakeups) wakeup->notify_one();
   lock.lock();
+}
+
+void IoScheduler::hold_background_until(SteadyClock::time_point time) {
+  background_hold_end_ = time;
+  for (const auto& [deadline, request] : waiters_) {
+    if (request->is_background) request->wakeup->notify_one();
+  }
 }
 
 void IoScheduler::reserve_service(Request& request) {

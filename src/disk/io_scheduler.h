@@ -20,6 +20,16 @@ namespace twinstore {
 
 enum class IoKind : uint8_t { kMetadata, kRead, kWrite, kSync };
 
+// While it exists, background operations wait for this thread's, and briefly for its next one. Otherwise one
+// or more of them would run between any two operations of a sequence that requests wait for.
+class ScopedIoSequence {
+ public:
+  ScopedIoSequence();
+  ScopedIoSequence(const ScopedIoSequence&) = delete;
+  ScopedIoSequence& operator=(const ScopedIoSequence&) = delete;
+  ~ScopedIoSequence();
+};
+
 // Admits one disk's operations in the order of their thread's class, and applies the disk's modelled
 // service times and injected faults. Thread-safe.
 //
@@ -58,6 +68,8 @@ class IoScheduler {
     IoKind kind = IoKind::kMetadata;
     size_t byte_count = 0;
     bool is_background = false;
+    // See ScopedIoSequence.
+    bool is_in_sequence = false;
     // Null unless the request has waited.
     Wakeup wakeup;
     // The remaining fields are set at admission.
@@ -73,6 +85,8 @@ class IoScheduler {
   void acquire_slot(Lock& lock, Request& request);
   // Releases `lock` while it notifies the admitted threads, which may preempt the caller.
   void admit_waiters(Lock& lock);
+  // Also wakes the waiters, whose timeouts depend on it.
+  void hold_background_until(SteadyClock::time_point time);
   void reserve_service(Request& request);
   // Returns early once `fault_generation_` differs from `fault_generation`.
   void sleep_until(Lock& lock, SteadyClock::time_point deadline, uint64_t fault_generation);
@@ -95,6 +109,8 @@ class IoScheduler {
   std::atomic<SteadyClock::time_point> min_stall_start_time_ = SteadyClock::time_point::max();
   // When a serial device finishes the modelled service of its last admitted operation.
   SteadyClock::time_point serial_service_end_;
+  // No background operation is admitted before this.
+  SteadyClock::time_point background_hold_end_;
   // When the bandwidth that admitted operations reserved is used up.
   SteadyClock::time_point transfer_end_;
   TransferSizer transfer_sizer_;

@@ -107,6 +107,7 @@ std::vector<CellSpace> ValueCatalog::list_file_spaces(ValueFileNumber number) co
 // the value files' links.
 Result<> CellDatabase::fork_space(const CellFork& fork) {
   // The volume is paused for as long as these sequential reads and syncs take.
+  const ScopedIoSequence sequence;
   const ScopedReadCache cache;
   const auto source = open_generation(fork.source);
   TWINSTORE_TRY_IO(source);

@@ -180,5 +180,15 @@ TEST(CompactionPacerTest, PausesEndBeforeTheDebtSlowsAnyWrite) {
   EXPECT_LE(compute_compaction_pause(1h, 1, 0), 50ms);
 }
 
+// The volume is paused meanwhile. It reads the new table, a neighbour, the MANIFEST, and the child's files.
+TEST_F(LookupCostTest, ForkReadsEachTableOnce) {
+  write_cells(0, 100, 100);
+  flush_cells();
+  write_cells(0, 100, 100);
+  const CellSpace child{2, 1};
+  EXPECT_LE(count_reads([&] { write_mutation(CellFork{kSpace, {.space = child, .header = "child"}}); }), 12);
+  EXPECT_EQ(scan_cells(child).value(), expected_);
+}
+
 }  // namespace
 }  // namespace twinstore
