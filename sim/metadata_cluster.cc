@@ -69,7 +69,15 @@ class MetadataCluster::Member : public MetadataStore {
         std::move(done));
   }
 
+  // A shorter pause than the election timeout only delays its answers, which wait in the sockets.
+  [[nodiscard]] bool is_responsive() const {
+    return machine.is_running() ||
+           (machine.is_up() && cluster_.world_.now() < running_time + kElectionTimeout);
+  }
+
   Machine& machine;
+  // The latest tick at which it ran.
+  Time running_time = Time::min();
   uint64_t leading_process = 0;
   Time belief_expiry{};
 
@@ -96,7 +104,7 @@ MetadataCluster::Member& MetadataCluster::get_member(PeerId controller) const {
 PeerId MetadataCluster::get_leader() const { return leader_ == nullptr ? 0 : leader_->machine.get_id(); }
 
 bool MetadataCluster::can_exchange(const Member& first, const Member& second) const {
-  return first.machine.is_running() && second.machine.is_running() &&
+  return first.is_responsive() && second.is_responsive() &&
          network_.is_connected(first.machine.get_id(), second.machine.get_id());
 }
 
@@ -150,14 +158,17 @@ void MetadataCluster::set_leader(Member* leader) {
 void MetadataCluster::force_election() { set_leader(nullptr); }
 
 void MetadataCluster::tick() {
-  if (leader_ != nullptr && leader_->is_leader() && has_quorum(*leader_)) {
+  for (const auto& member : members_) {
+    if (member->machine.is_running()) member->running_time = world_.now();
+  }
+  if (leader_ != nullptr && leader_->machine.is_running() && leader_->is_leader() && has_quorum(*leader_)) {
     set_leader(leader_);
     return change_voters();
   }
   if (world_.now() < election_time_) return;
   std::vector<Member*> candidates;
   for (const auto& member : members_) {
-    if (has_quorum(*member)) candidates.push_back(member.get());
+    if (member->machine.is_running() && has_quorum(*member)) candidates.push_back(member.get());
   }
   set_leader(candidates.empty() ? nullptr : world_.get_random().choose(candidates));
 }

@@ -1,6 +1,6 @@
 # F29: a partial cut on starved processes stops volumes for over 30 s
 
-Open. Model-written, from the reproduction script of [the partial cut](../measurements/release-checks-0.3.0.md).
+Not a bug of the product, as far as it could be reproduced. Model-written, from the reproduction script of [the partial cut](../measurements/release-checks-0.3.0.md).
 
 **Symptom.** With one copy per site, the two nodes that hold a volume lose their route to the other site. The longest gap is about 5 s with enough CPU. Two runs that shared their CPUs with other labs had 54 and 31 s.
 
@@ -14,7 +14,7 @@ Open. Model-written, from the reproduction script of [the partial cut](../measur
 
 So the first two gaps may have been the generator's too.
 
-**Simulator.** Every node and controller is paused at random. The figures are the failed transactions, in steps of 5 s after the cut.
+**Simulator, with its former model of etcd.** Every node and controller is paused at random. The figures are the failed transactions, in steps of 5 s after the cut.
 
 | Paused; longest pause | Without the cut | With it |
 |---|---|---|
@@ -25,6 +25,17 @@ So the first two gaps may have been the generator's too.
 **Causes.** In the two traced runs, the controllers lost their quorum for up to 12 s at a time, and no eviction can be decided meanwhile. The first guess, the delay of evictions in an overload, adds at most 3 s.
 With pauses of up to 1 s, the controller also alternated between evicting the two cut nodes and evicting a site, about every 10 s.
 
-**Not fixed.** It needs pauses above the suspicion timeout on the controllers too, at which the cluster fails transactions without any cut. No change of the election or of `resolve_cuts()` was tried.
+**The model was wrong.** It found a quorum only if three members ran at the very same moment, which at 75% is so in 7% of its ticks. A real member answers after its pause, and keeps its term unless that exceeds the election timeout.
+The model now counts a member that ran within that timeout. In all of 20 seeds, transactions then resume within 15 s, and 40 to 70% fail afterwards, against about 25% without the cut.
 
-**Test.** `StarvedNodeTest.PartialCutIsExpectedToOutlast30SecondsIfTheControllersLackCpuTimeToo`.
+**Real processes with the same pauses.** The script's cluster, in which SIGSTOP pauses every node, controller and etcd member, and the generator is not paused. The gap is the longest time without a commit and a read of one of 60 keys, in the 60 s after the cut.
+
+| Paused; longest pause | Gap without the cut, s | With it |
+|---|---|---|
+| 75%; 600 ms, two runs | 3.6; 3.5 | 11.3; 9.3 |
+| 75%; 1 s | 8.3 | 19.1 |
+| 90%; 600 ms | 7.1 | 20.7 |
+
+The product is unchanged. The first two runs were not traced, so that their gaps were the generator's remains an inference. Pauses that keep etcd from electing a leader still stop every failover.
+
+**Test.** `StarvedNodeTest.PartialCutIsResolvedIfTheControllersLackCpuTimeToo` replaces the expected failure, with the same faults and seeds. Most of them fail on the former model.

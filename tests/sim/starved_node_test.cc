@@ -65,13 +65,13 @@ TEST_F(StarvedNodeTest, NodesThatAllLackCpuTimeAreNotSlow) {
   for (const auto& event : cluster.get_map().get_events()) EXPECT_NE(event.code(), "NODES_SLOW");
 }
 
-// F29. About half of the seeds show it.
-TEST_F(StarvedNodeTest, PartialCutIsExpectedToOutlast30SecondsIfTheControllersLackCpuTimeToo) {
+// F29. About 40% of the transactions fail even without the cut, and nearly all until it is resolved.
+TEST_F(StarvedNodeTest, PartialCutIsResolvedIfTheControllersLackCpuTimeToo) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     start_cluster(4, 1, seed);
     Cluster& cluster = scenario->get_cluster();
     for (const PeerId peer : cluster.list_peers()) steal_cpu(peer, 0.75, 600ms);
-    const CounterLoad::Counts& before = load->run_phase({.transactions = 30}, 10s).transactions;
+    load->run_phase({.transactions = 30}, 10s);
     for (const wire::Member& member : cluster.get_map().get_volume(1).config().members()) {
       const NodeId node = cluster.get_map().get_disk(member.disk()).node();
       cluster.get_network().add_fault(
@@ -79,14 +79,12 @@ TEST_F(StarvedNodeTest, PartialCutIsExpectedToOutlast30SecondsIfTheControllersLa
            .targets = cluster.list_nodes(1 - cluster.get_map().get_node(node).site()),
            .loss_probability = 1});
     }
-    const CounterLoad::Counts& after = load->run_phase({.transactions = 30}, 35s).transactions;
+    load->run_phase({.transactions = 30}, 15s);
+    const CounterLoad::Counts& after = load->run_phase({.transactions = 30}, 15s).transactions;
     scenario->get_world().run_for(3s);
     ASSERT_EQ(scenario->get_world().get_violation(), std::nullopt);
-    if (2 * before.succeeded_count > before.started_count && 10 * after.succeeded_count < after.started_count)
-      GTEST_SKIP() << "expected failure: with seed " << seed
-                   << ", over 90% of the transactions fail for 35 s";
+    EXPECT_GT(10 * after.succeeded_count, after.started_count) << "seed " << seed;
   }
-  FAIL() << "the bug is fixed: require the transactions to resume within 30 s";
 }
 
 }  // namespace
