@@ -10,7 +10,14 @@ Model-written. Found by a model that tested the core (`retained_records_fill_com
 
 **Test.** `CommitLogDurability.L10RecordThatWasAcknowledgedInOneSiteIsNotRetained` fails without the fix. The reproduction passes on real processes.
 
-**What remains.** If over 36 MiB of one log's records were acknowledged in two sites and not yet logged by their volumes when a site fails, its node refuses batch commits during the outage.
-`CommitRouter::choose_log` could use another node's log then; that was not tried.
+## Records that must be retained
 
-**Expected failure.** `OutageKnownIssueTest.LogWithRetainedRecordsIsExpectedToRefuseBatchCommits`.
+**Symptom.** If over 36 MiB of one log's records were acknowledged in two sites and not yet logged by their volumes when a site failed, its node refused every batch commit during the outage.
+
+**Cause.** Retained bytes beyond their reserve of 12 MiB counted in full against the 24 MiB of batch work, although the log has 48.
+
+**Fix.** Batch work gets half of the room that the retained records leave. A log that was full when the site failed thus still takes batch commits of 6 MiB. Forwarding to another node's log was not needed for that.
+
+**Cost.** Counters then have only the other half to themselves. A batch commit above the first half is still refused at that node.
+
+**Test.** `RetainedRecordTest.LeaveRoomForBatchCommitsAndCounters` is the former expected failure.

@@ -25,10 +25,14 @@ class CommitLogSpace {
   [[nodiscard]] bool has_room(Charge charge) const {
     const size_t used_bytes = bytes_ - std::min(retained_bytes_, kRetentionReserveBytes);
     if (used_bytes == 0) return true;
+    const size_t max_bytes = limits_.counter.log_bytes;
+    if (used_bytes + charge.bytes > max_bytes) return false;
+    // Retained records stay for a whole outage, so each class gets its share of the room that they leave.
+    const size_t active_bytes = bytes_ - retained_bytes_;
+    const size_t room_bytes = max_bytes - (used_bytes - active_bytes);
     // With its results a record can exceed the deferrable budget, and must not need an empty log.
-    return used_bytes + charge.bytes <= limits_.counter.log_bytes &&
-           used_bytes + std::min(charge.bytes, kMaxRequestBytes) <=
-               limits_.get_budget(charge.is_deferrable).log_bytes;
+    return active_bytes + std::min(charge.bytes, kMaxRequestBytes) <=
+           limits_.get_budget(charge.is_deferrable).log_bytes * room_bytes / max_bytes;
   }
   [[nodiscard]] bool has_volume_room(VolumeId volume, Charge charge) const {
     const auto entry = volume_bytes_.find(volume);

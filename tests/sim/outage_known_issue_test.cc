@@ -1,7 +1,5 @@
 // Expected failures during the outage of a site or the link. Each test asserts that a known issue shows, and
 // is then reported as skipped.
-#include <gmock/gmock.h>
-
 #include "tests/sim/scenario_test.h"
 
 namespace twinstore::sim {
@@ -10,47 +8,6 @@ namespace {
 constexpr size_t kMebibyte = size_t{1} << 20;
 
 using OutageKnownIssueTest = ScenarioTest;
-
-// N5: the log retains a record that was acknowledged in two sites until its volume has it in both.
-TEST_F(OutageKnownIssueTest, LogWithRetainedRecordsIsExpectedToRefuseBatchCommits) {
-  start_cluster({.copies_per_site = 1,
-                 .keyspaces = {{"north", kNorth, 8}},
-                 .commit_limits = kLimitsWithoutStaging,
-                 .scrub_interval = 24h,
-                 .network = {.link_bytes_per_second = 1'250'000'000}});
-  const auto put_at_node = [&](NodeId node, const std::string& key, size_t value_bytes, WorkClass priority) {
-    Client& client = get_cluster().add_client(kNorth, {node}, {.route_to_owners = false});
-    return get_scenario().wait_for_call<v1::CommitResponse>([&](auto done) {
-      client.commit(make_put(key, key, std::string(value_bytes, 'x')), {.priority = priority, .timeout = 10s},
-                    done);
-    });
-  };
-  const std::vector<NodeId> south = get_cluster().list_nodes(kSouth);
-  const auto is_volume_append = [](const Message& message) {
-    return message.has_append() && !is_commit_log(message.append().volume());
-  };
-  get_network().add_fault({.sources = get_cluster().list_nodes(kNorth),
-                           .targets = south,
-                           .selector = is_volume_append,
-                           .loss_probability = 1});
-  for (int index = 0; index < 38; ++index) {
-    const auto response = put_at_node(1, fmt::format("north/{}", index), kMebibyte, WorkClass::kCounter);
-    ASSERT_EQ(response.value().durability(), v1::DURABILITY_TWO_SITES);
-  }
-  cut_power(south);
-  run_for(kFailoverTimeout);
-  ASSERT_TRUE(put_at_node(2, "north/control", 1, WorkClass::kBatch));
-  const Result<v1::CommitResponse> result = put_at_node(1, "north/batch", 1, WorkClass::kBatch);
-  ASSERT_FALSE(result) << "the bug is fixed: require the commit";
-  ASSERT_THAT(result.error().message, testing::HasSubstr("is full"));
-
-  get_scenario().heal_cluster();
-  ASSERT_TRUE(wait_for_full_redundancy());
-  ASSERT_TRUE(put_at_node(1, "north/batch", 1, WorkClass::kBatch));
-  // TearDown() reads the log's stored checkpoints, whose interval grows with their size.
-  run_for(kRecoveryTimeout);
-  GTEST_SKIP() << "expected failure: the node refuses batch commits while South is down";
-}
 
 // U4: the link is idle between the puts, so the site passes its trial, and the next put is too much again.
 TEST_F(OutageKnownIssueTest, LinkFarBelowTheWriteRateIsExpectedToEvictASiteRepeatedly) {
