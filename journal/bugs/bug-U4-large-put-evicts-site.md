@@ -16,4 +16,7 @@ Model-written. Found by a model that tested overload.
 
 **Open.** The runbook test's link of 3 Mb/s still evicts a site after those 5 s, and its disks then return and leave repeatedly. The test expects refused counters on that link again. It passed twice; once the longest delay was that of a disk instead of the link.
 
+**Considered later, and not built.** Keeping the site for as long as its bytes arrive would pass the test below, whose cluster is otherwise idle. But leases lapse and the commit log waits for the whole transfer, so counters would be served worse than after the eviction.
+The record must stay off the data lane, which means staging values under 32 KiB when a commit has many. That needs one entry and one transfer for many values, since `ValueSender` walks every transfer for each acknowledgement and a commit has up to 10,000. It would also end N10.
+
 **Expected failure.** `OutageKnownIssueTest.LinkFarBelowTheWriteRateIsExpectedToEvictASiteRepeatedly`.

@@ -38,6 +38,17 @@ One FIFO link, and the real windows. The queue is its median, p99 and maximum in
 
 The rows are from the last two variants, which differ in the second digit. A photo on an idle link of 10 Gb/s needs one round trip instead of two.
 
+## The rebuild
+
+`drill rebuild-storm --scenario constant-link --disk-mode modelled --data-mb 800 --link-mbit 500 --link-rtt-ms 4 --nodes-per-site 3 --disk-groups 3 --rate 500 --phase-duration 6`, alternating, with seeds 1 to 3.
+It had 8 CPUs of a machine with a load average of 120, so both programs missed the drill's limits, and only a large change would show.
+
+| | Before | After |
+|---|---|---|
+| Time, s | 22.5; 20.6; 19.0 | 21.6; 21.1; 20.2 |
+| Counter p99 during it, ms | 113; 50; 40 | 71; 55; 50 |
+| Healthy p99, ms | 67; 36; 34 | 38; 32; 36 |
+
 ## What failed
 
 - **Nodes that wait for a processor.** Their heartbeats are late too, so each pause passed for a long queue, and at 1 KiB a transfer of 3 MB took 27 s instead of 0.18. With the last rule it takes 0.2 s, and 2.2 instead of 0.8 at p99.
