@@ -13,7 +13,7 @@ Model-written. Found by a model-written tester of 0.3.0.
 **Remains.**
 - Messages to a node of 0.3.0 are not paced, so the bug lasts until both ends are upgraded.
 - A busy reply to a counter's read pauses batch work for a second, as every such reply does, although the link may be its only cause.
-- Scans and feeds share the link by node, not by office. Only the first page of a counter's scan of one volume is refused at the link; the admission windows slow the others.
+- Only the first page of a counter's scan of one volume is refused at the link; the admission windows slow the others.
 - With the nodes' CPUs starved by other programs, one run also refused 41 of 2,444 small reads.
 
 **Tests.** `LinkReadTest.*`. Without pacing, its four load tests fail.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/request_trace.h"
 #include "scan/scan_request.h"
 #include "transaction/owner_call.h"
 
@@ -134,6 +135,8 @@ void ChangeCoordinator::send_read(PageMap::iterator entry, size_t turn, Read rea
   request.set_includes_outcomes(page.body.includes_outcomes());
   request.set_max_bytes(read.max_bytes);
   request.set_priority(static_cast<uint32_t>(page.request.priority));
+  LinkScheduler::set_caller(request, hash_office(page.request.trace),
+                            page.request.deadline - context_.runtime.now());
   message.set_work_class(request.priority());
   context_.send_to_disk(read.disk, choose_bulk_lane(page.request.priority), std::move(message));
 }

@@ -180,8 +180,8 @@ void ChangeServer::send_reply(NodeId sender, const wire::ChangeRead& read,
   message.set_work_class(read.priority());
   // The coordinator must know every keyspace that had commits before this reply's closed timestamp.
   message.set_required_revision(context_.map.get_revision());
-  const auto priority = static_cast<WorkClass>(read.priority());
-  context_.link.send_message({sender, choose_bulk_lane(priority), priority}, {}, message);
+  const Lane lane = choose_bulk_lane(static_cast<WorkClass>(read.priority()));
+  context_.link.send_message(context_.link.make_reply_route(sender, lane, read), {}, message);
 }
 
 void ChangeServer::send_status(NodeId sender, const wire::ChangeRead& read,

@@ -31,6 +31,8 @@ constexpr Duration kFragmentTimeout = 1s;
 constexpr Duration kRateSampleInterval = 200ms;
 // One low sample may be a pause of either node.
 constexpr double kRateDecreaseWeight = 0.25;
+// The queue of a flood empties for moments. Without a rate, it would then accept every waiting client.
+constexpr Duration kRateLifetime = 1s;
 
 double get_weight(WorkClass priority) { return std::pow(kClassWeightRatio, -static_cast<int>(priority)); }
 
@@ -248,12 +250,12 @@ void LinkScheduler::expire_fragments(Time now) {
   }
 }
 
-void LinkScheduler::drop_obsolete_messages(Time now) {
+void LinkScheduler::cancel_message(const InFlightMessages::Id& id) {
+  drop_messages([&](const Message& message) { return std::ranges::count(message.ids, id) > 0; });
+}
+
+void LinkScheduler::drop_messages(absl::FunctionRef<bool(const Message&)> is_obsolete) {
   for (auto& [id, flow] : flows_) {
-    const auto is_obsolete = [&](const Message& message) {
-      return now >= message.deadline || is_unreachable(message.connection.receiver) ||
-             !fragment_receivers_.contains(message.connection.receiver);
-    };
     for (const Message& message : flow.messages) {
       if (!is_obsolete(message)) continue;
       TWINSTORE_PROBE("link.drop_message");
@@ -268,10 +270,11 @@ void LinkScheduler::drop_obsolete_messages(Time now) {
 void LinkScheduler::measure_rate(Time now) {
   const Duration elapsed = now - sample_start_time_;
   if (flows_.empty() || window_bytes_ < window_.get_bytes()) {
-    rate_.reset();
+    if (now >= rate_expiry_) rate_.reset();
   } else if (elapsed >= kRateSampleInterval) {
     const double rate = static_cast<double>(sample_bytes_) / (elapsed / 1.0s);
     rate_ = std::max(rate, std::lerp(rate_.value_or(rate), rate, kRateDecreaseWeight));
+    rate_expiry_ = now + kRateLifetime;
   } else {
     return;
   }
@@ -283,7 +286,10 @@ void LinkScheduler::tick() {
   if (flows_.empty() && unacknowledged_fragments_.empty()) return;
   const Time now = runtime_.now();
   expire_fragments(now);
-  drop_obsolete_messages(now);
+  drop_messages([&](const Message& message) {
+    return now >= message.deadline || is_unreachable(message.connection.receiver) ||
+           !fragment_receivers_.contains(message.connection.receiver);
+  });
   send_fragments();
   measure_rate(now);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <map>
 #include <set>
@@ -42,7 +44,14 @@ class LinkScheduler {
         elapsed_clock_(elapsed_clock),
         in_flight_(in_flight) {}
 
-  // For the reply to `read`, a wire::ScanRead or wire::ChangeRead.
+  // `read` is a wire::ScanRead or wire::ChangeRead. Its reply then takes the share of the office, and is
+  // dropped after `timeout`.
+  template <typename Read>
+  static void set_caller(Read& read, uint32_t office_hash, Duration timeout) {
+    read.set_office_hash(office_hash);
+    read.set_timeout_ms(std::max<int64_t>(1, timeout / 1ms));
+  }
+  // For the reply to such a `read`. Those of a scrub and of release 0.3.0 have no caller.
   template <typename Read>
   [[nodiscard]] Route make_reply_route(NodeId receiver, Lane lane, const Read& read) const {
     Route route{receiver, lane, static_cast<WorkClass>(read.priority())};
@@ -57,6 +66,8 @@ class LinkScheduler {
   static Error make_refusal();
   // InFlightMessages contains `ids` until the message has arrived or is lost.
   void send_message(const Route& route, Ids ids, const wire::PeerMessage& message);
+  // Drops what has not been sent of the message with `id`.
+  void cancel_message(const InFlightMessages::Id& id);
 
   [[nodiscard]] TransferWindow::Path describe_path(NodeId receiver) const;
 
@@ -125,7 +136,7 @@ class LinkScheduler {
   void dequeue_bytes(Flow& flow, const Message& message, size_t bytes);
   void remove_fragment(FragmentMap::iterator entry);
   void expire_fragments(Time now);
-  void drop_obsolete_messages(Time now);
+  void drop_messages(absl::FunctionRef<bool(const Message&)> is_obsolete);
   void measure_rate(Time now);
 
   const NodeId node_;
@@ -155,8 +166,9 @@ class LinkScheduler {
   // One entry for each that is late.
   std::multiset<Connection> blocked_connections_;
 
-  // In bytes per second. Absent unless messages have waited for the window throughout a whole sample.
+  // In bytes per second. Absent unless messages have recently waited for the window throughout a sample.
   std::optional<double> rate_;
+  Time rate_expiry_{};
   Time sample_start_time_{};
   size_t sample_bytes_ = 0;
 };

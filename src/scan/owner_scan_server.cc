@@ -239,7 +239,9 @@ void OwnerScanServer::send_reply(Round& round) {
   wire::PeerMessage message;
   message.set_required_revision(std::max(round.required_revision, context_.map.get_splits().get_revision()));
   *message.mutable_owner_scan_reply() = std::move(round.reply);
-  LinkScheduler::Route route{round.sender, lane, round.caller_priority};
+  LinkScheduler::Route route{round.sender, lane};
+  if (is_read) route = context_.link.make_reply_route(round.sender, lane, round.request.reads(0));
+  route.priority = round.caller_priority;
   // A scan that has begun is finished.
   if (is_read && round.request.instance() == 0 && !context_.link.has_room(route, message)) {
     TWINSTORE_PROBE("scan.refuse_for_link_backlog");

@@ -251,6 +251,7 @@ void ScanCoordinator::start_cursor(uint32_t id, Scan& scan) {
       scan.cursor = std::make_unique<ScanCursor>(context_, address, scan.plan);
     }
   }
+  scan.cursor->set_request(scan.request);
   scan.cursor->start_page(scan.is_verifying ? scan.position.returned().count() : scan.plan.limit,
                           scan.request.priority);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/request_trace.h"
 #include "scan/owner_scan_round.h"
 #include "transaction/owner_call.h"
 #include "transaction/record_cell.h"
@@ -38,6 +39,11 @@ SnapshotReader::SnapshotReader(const NodeContext& context, const SnapshotAddress
   for (const VolumeId volume : plan.volumes)
     sources_.push_back(
         {.volume = volume, .share = context.map.get_key_share(volume, plan.get_last_volume())});
+}
+
+void SnapshotReader::set_request(const RequestContext& request) {
+  office_hash_ = hash_office(request.trace);
+  timeout_ = request.deadline - context_.runtime.now();
 }
 
 void SnapshotReader::start_read(size_t source_index, std::optional<int> record_index, wire::ScanRead read) {
@@ -104,6 +110,8 @@ void SnapshotReader::send_owner_reads() {
 }
 
 void SnapshotReader::send_call(Call& call) {
+  // A read ahead may outlast its page.
+  LinkScheduler::set_caller(call.read, office_hash_, timeout_);
   if (owner_instance_) return unsent_call_ids_.push_back(call.read.call_id());
   const Source& source = sources_[call.source_index];
   const std::vector<DiskId> candidates = get_candidates(source.volume);

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "common/request_context.h"
 #include "replication/context.h"
 #include "scan/owner_history.h"
 #include "scan/scan_request.h"
@@ -27,6 +28,8 @@ class SnapshotReader {
  public:
   virtual ~SnapshotReader() = default;
 
+  // Call before each page. The replies wait for the link no longer than the timeout of `request`.
+  void set_request(const RequestContext& request);
   virtual void start_page(uint32_t limit, WorkClass priority) = 0;
   // Adds nothing further to the page, unless it is empty.
   virtual void truncate_page() = 0;
@@ -103,6 +106,8 @@ class SnapshotReader {
   const OwnerHistory& owners_;
   bool exceeds_memory_limit_ = false;
   std::vector<Source> sources_;
+  uint32_t office_hash_ = 0;
+  Duration timeout_{};
   uint64_t next_call_id_;
   std::map<uint64_t, Call> calls_;
   // The calls that wait for send_owner_reads().

@@ -223,6 +223,7 @@ void ReadCoordinator::handle_reply(wire::ReadReply& reply) {
   } else if (!reply.damaged_key().empty()) {
     reads_.extract(entry).mapped().done(make_damaged_value_error(reply.damaged_key()));
   } else if (reply.is_link_busy()) {
+    cancel_parts(entry->first, read);
     reads_.extract(entry).mapped().done(tl::unexpected(LinkScheduler::make_refusal()));
   } else if (reply.is_disk_busy()) {
     reads_.extract(entry).mapped().done(tl::unexpected(ReadBacklog::make_refusal(reply.volume())));
@@ -234,6 +235,23 @@ void ReadCoordinator::handle_reply(wire::ReadReply& reply) {
     finished.mapped().done(std::move(finished.mapped().response));
   } else {
     if (read.parts.size() >= kMaxActivePartCount) send_parts(entry->first, read, context_.runtime.now());
+  }
+}
+
+void ReadCoordinator::cancel_parts(uint64_t id, const PendingRead& read) const {
+  for (const auto& [volume, part] : read.parts) {
+    if (!part.is_sent ||
+        !context_.map.are_in_different_sites(context_.node, context_.map.find_owner_node(volume)))
+      continue;
+    wire::PeerMessage message;
+    // In the class of the request, which it must not overtake.
+    message.set_work_class(static_cast<uint32_t>(read.request.priority));
+    wire::Read& request = *message.mutable_read();
+    request.set_volume(volume);
+    request.set_read_id(id);
+    request.set_split_count(part.split_count);
+    request.set_is_repeated(true);
+    context_.send_to_owner(volume, message);
   }
 }
 
@@ -252,6 +270,7 @@ void ReadCoordinator::tick() {
   for (auto entry = reads_.begin(); entry != reads_.end();) {
     auto& [id, read] = *entry;
     if (const Result<> progress = check_progress(read, now); !progress) {
+      if (read.is_link_busy) cancel_parts(id, read);
       reads_.extract(entry++).mapped().done(tl::unexpected(progress.error()));
       continue;
     }

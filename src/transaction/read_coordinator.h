@@ -80,6 +80,9 @@ class ReadCoordinator {
   bool try_ask_copy(uint64_t id, const PendingRead& read, VolumeId volume, const Part& part);
   void handle_copy_reply(uint64_t id, VolumeId volume, std::optional<wire::CopyReadReply> copy_reply);
   void send_part(uint64_t id, PendingRead& read, VolumeId volume, Part& part);
+  // Tells the owners across the link not to send the unanswered parts. Each would otherwise keep another read
+  // from its link's queue, and thereby waste that read's other parts too.
+  void cancel_parts(uint64_t id, const PendingRead& read) const;
   [[nodiscard]] Result<> check_progress(const PendingRead& read, Time now) const;
 
   const NodeContext& context_;

@@ -24,6 +24,12 @@ InFlightMessages::Id ReadServer::make_reply_id(ReadId id) const {
 }
 
 void ReadServer::handle_read(NodeId sender, wire::Read& read, bool are_sums_final) {
+  // The coordinator has given up the read.
+  if (read.keys().empty()) {
+    if (const auto entry = reads_.find({sender, read.read_id()}); entry != reads_.end())
+      entry->second.is_refused = true;
+    return owner_.node.link.cancel_message(make_reply_id({sender, read.read_id()}));
+  }
   if (reads_.size() >= kMaxPendingReadCount) return;
   if (read.is_repeated() && owner_.node.in_flight.contains(make_reply_id({sender, read.read_id()}))) return;
   if (are_sums_final && !read.is_repeated() && try_answer_at_once(sender, read)) return;

@@ -33,6 +33,11 @@ class LinkReadTest : public ScenarioTest {
     run_for(2s);
   }
 
+  // Each is another office. All use one node, which therefore cannot tell them apart by its own id.
+  Client& add_client_at_south_node() {
+    return get_scenario().add_client({get_cluster().list_nodes(kSouth).front()}).get_client();
+  }
+
   Client& add_south_client() {
     return get_scenario().add_client(get_cluster().list_nodes(kSouth)).get_client();
   }
@@ -46,22 +51,32 @@ class LinkReadTest : public ScenarioTest {
     });
   }
 
-  Traffic& add_scans(Duration interval, const std::string& prefix) {
+  Traffic& add_scans(Duration interval, const std::string& prefix, Client& client, CallOptions options = {}) {
     v1::ScanRequest request;
     request.set_prefix(prefix);
-    return add_traffic(interval, [&client = add_south_client(), request](const auto& finish) {
-      client.scan(request, {}, [finish](const auto& result) { finish(result ? nullptr : &result.error()); });
+    return add_traffic(interval, [&client, request, options](const auto& finish) {
+      client.scan(request, options,
+                  [finish](const auto& result) { finish(result ? nullptr : &result.error()); });
     });
   }
 
-  void run_traffic() {
+  Traffic& add_feed_reads(Duration interval, const v1::ReadChangesRequest& request,
+                          CallOptions options = {}) {
+    return add_traffic(
+        interval, [&client = add_client_at_south_node(), request, options](const auto& finish) {
+          client.read_changes(request, options,
+                              [finish](const auto& result) { finish(result ? nullptr : &result.error()); });
+        });
+  }
+
+  void run_traffic(Duration drain_duration = 15s) {
     for (Duration time{}; time < kLoadDuration; time += 1ms) {
       for (Traffic& traffic : traffic_) {
         if (time % traffic.interval == 0ns) start_call(traffic);
       }
       run_for(1ms);
     }
-    run_for(15s);
+    run_for(drain_duration);
   }
 
   // Runs the added traffic beside other offices' commits and small reads, which must not suffer.
@@ -129,6 +144,68 @@ TEST_F(SlowLinkOfManyNodesTest, LargeGetsFromEveryNodeDelayCommitsLittle) {
   for (const Traffic* flood : floods) EXPECT_GT(flood->succeeded_count, 0);
 }
 
+class LinkReadOfManyVolumesTest : public LinkReadTest {
+ protected:
+  static constexpr int kPhotoCount = 6;
+
+  void SetUp() override {
+    start_cluster({.keyspaces = {{"north", kNorth, 3}},
+                   .scrub_interval = 24h,
+                   .network = {.link_bytes_per_second = kLinkBytesPerSecond}});
+    feed_request.set_prefix("north/photo/");
+    const auto opening = get_scenario().wait_for_call<v1::ReadChangesResponse>(
+        [&](auto done) { add_south_client().read_changes(feed_request, {}, std::move(done)); });
+    feed_request.set_token(opening.value().next_token());
+    for (int index = 0; index < kPhotoCount; ++index) {
+      photo_keys.push_back(fmt::format("north/photo/{}", index));
+      ASSERT_TRUE(put_text(std::string(kPhotoBytes, 'p'), photo_keys.back()));
+    }
+    ASSERT_TRUE(put_text(std::string(20'000, 'd'), "north/document"));
+    run_for(2s);
+  }
+
+  // Runs the added traffic, whose timeout is 500 ms. Nothing may cross the link for it afterwards.
+  void expect_idle_link_after_traffic() {
+    const auto fragment_count = count_messages(&Message::has_message_fragment);
+    run_traffic(1s);
+    const int count = *fragment_count;
+    EXPECT_GT(count, 0);
+    run_for(5s);
+    EXPECT_EQ(*fragment_count, count);
+  }
+
+  std::vector<std::string> photo_keys;
+  // Its next page has all photos.
+  v1::ReadChangesRequest feed_request;
+};
+
+// Each owner accepts or refuses its part by itself.
+TEST_F(LinkReadOfManyVolumesTest, PartsOfRefusedGetsDoNotTakeTheLink) {
+  const Traffic& flood = add_gets(100ms, photo_keys);
+  run_traffic();
+  EXPECT_GT(flood.succeeded_count * kPhotoCount, kMaxPhotoCount * 3 / 4);
+}
+
+// IS8
+TEST_F(LinkReadOfManyVolumesTest, RepliesToTimedOutScansAreDropped) {
+  add_scans(50ms, "north/photo/", add_client_at_south_node(), {.timeout = 500ms});
+  expect_idle_link_after_traffic();
+}
+
+TEST_F(LinkReadOfManyVolumesTest, RepliesToTimedOutFeedReadsAreDropped) {
+  add_feed_reads(50ms, feed_request, {.timeout = 500ms});
+  expect_idle_link_after_traffic();
+}
+
+// IS7
+TEST_F(LinkReadTest, OfficesThatScanThroughOneNodeHaveEqualShares) {
+  add_scans(25ms, "north/photo", add_client_at_south_node());
+  const Traffic& other_office = add_scans(1s, "north/photo", add_client_at_south_node());
+  run_beside_counters();
+  EXPECT_EQ(other_office.succeeded_count, other_office.started_count);
+  EXPECT_LT(other_office.max_latency, 400ms);
+}
+
 TEST_F(LinkReadTest, FloodOfLargeGetsUsesOnlyItsShare) {
   const Traffic& flood = add_gets(25ms, {"north/photo"});
   const Traffic& other_office = add_gets(1s, {"north/photo"});
@@ -140,7 +217,7 @@ TEST_F(LinkReadTest, FloodOfLargeGetsUsesOnlyItsShare) {
 }
 
 TEST_F(LinkReadTest, FloodOfLargeScansSuspendsNoSite) {
-  const Traffic& flood = add_scans(25ms, "north/photo");
+  const Traffic& flood = add_scans(25ms, "north/photo", add_south_client());
   run_beside_counters();
   EXPECT_GT(flood.succeeded_count, kMaxPhotoCount * 3 / 4);
   EXPECT_LT(flood.succeeded_count, flood.started_count);
