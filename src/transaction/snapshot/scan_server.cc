@@ -21,7 +21,8 @@ void send_scan_reply(const NodeContext& context, NodeId sender, const wire::Scan
   const InFlightMessages::Id id = make_reply_id(sender, read);
   if (context.in_flight.contains(id)) return;
   const auto priority = static_cast<WorkClass>(read.priority());
-  context.link.send_message({sender, choose_bulk_lane(priority), priority}, {&id, 1}, message);
+  context.link.send_message(context.link.make_reply_route(sender, choose_bulk_lane(priority), read), {&id, 1},
+                            message);
 }
 
 }  // namespace
