@@ -21,6 +21,6 @@ A tester then showed that an unconditional minimum was a regression: with upload
 
 **Cost.** In an overload, each node runs that much of large counter reads, and of commits, beside the small ones.
 
-**Remains, as IS7.** A flood with ordinary timeouts still pauses batch work and backups in the whole cluster, because other offices' counters do wait at that node. One office cannot be discounted, since a registry may use one token for all.
+A flood with ordinary timeouts still paused batch work and backups, which is [IS7](bug-IS7-one-flood-pauses-batch-work.md).
 
 **Tests.** `AdmissionTest.SearchThatMissesAShortTimeoutPausesNothing` and `FloodOfOneNodeRefusesNoLargeCounterRequestOfAnother`.

@@ -6,9 +6,7 @@ Model-written. Found by a model-written tester of 16ea3e55, which introduced it.
 
 **Cause,** by reading. The owner spaced its replies to failed conditions at two per lock period. Above that rate, each delay grew to its cap. A delayed commit kept its slot in the entry node's counter window, so admission took the delay for a backlog.
 
-**Fix.** The pacing is removed, with its field. The early refusal of outdated conditions stays.
-Pacing could return as a hint that the client follows, or once admission [ignores waits for one key](bug-IS4-hot-key-refuses-other-commits.md). Neither was built.
+**Fix.** The pacing was first removed. On four real nodes, the tester's script then had no error and a median of 12 ms.
+It has [returned](bug-IS9-retries-on-a-hot-key-slow-other-keys.md) with a notice by which a delayed request leaves its window.
 
-**Cost.** Conditional commits past a key's limit [collapse further](../decisions/hot-key-coordination.md#conditions) than with the pacing.
-
-**Test.** `HotKeyTest.OT13*` fails with the pacing. It replaces the pacing's two tests. On four real nodes, the tester's script then had no error and a median of 12 ms.
+**Test.** `OverloadedKeyTest.OT13*` asserts the symptom's absence. It replaces a test that forbade any delay.

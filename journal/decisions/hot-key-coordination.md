@@ -39,7 +39,7 @@ The table of contended keys takes 0.5% of the CPU time on uniform keys at satura
 
 ## Conditions
 
-**The spacing of failure replies was removed again** ([OT13](../bugs/bug-OT13-paced-failures-pass-for-a-backlog.md)), and [the gain went with it](../measurements/performance-after-0.3.md#the-result-against-030). The design is in 16ea3e55.
+The spacing of failure replies was removed for a while ([OT13](../bugs/bug-OT13-paced-failures-pass-for-a-backlog.md)), and [the gain went with it](../measurements/performance-after-0.3.md#the-result-against-030). It returned as the fix of [IS9](../bugs/bug-IS9-retries-on-a-hot-key-slow-other-keys.md). The figures below are from before its removal.
 
 A conditional write must see its predecessor, so a key takes one per lock period plus the time from the read to the lock. That is 1 / (6.5 + 0.5 to 5 ms), or 87 to 143 a second; a single simulated key took 85 and 136.
 On Zipf keys, everything commits up to about 500 tx/s. Beyond it the excess of the hottest key's transactions must fail, whatever the server does.

@@ -40,28 +40,42 @@ constexpr int kMinLoopWaitCount = 4;
 // arrive.
 constexpr Duration kTransferDrainTime = 500ms;
 
+// The windows of one class shrink together on all nodes, so a surplus among batch work would slow all of
+// that.
+WorkClass choose_window_class(WorkClass priority, const OfficeShares::Claim& claim) {
+  return claim.is_surplus ? WorkClass::kReport : priority;
+}
+
 }  // namespace
 
-AdmissionController::Ticket::Ticket(AdmissionController& controller, const AdmissionRequest& request)
+AdmissionController::Ticket::Ticket(AdmissionController& controller, const AdmissionRequest& request,
+                                    OfficeShares::Claim claim)
     : controller_(controller.self_),
       priority_(request.priority),
+      window_class_(choose_window_class(request.priority, claim)),
       kind_(request.kind),
       office_(request.office),
+      is_office_named_(request.is_office_named),
+      claim_(claim),
       arrival_time_(controller.runtime_.now()),
       deadline_(request.deadline) {
   ++controller.get_class(priority_).counts.active_count;
 }
 
-AdmissionController::Ticket::~Ticket() {
+void AdmissionController::Ticket::release() {
   const auto self = controller_.lock();
-  if (!self) return;
+  if (!self || std::exchange(is_released_, true)) return;
   AdmissionController& controller = **self;
   ClassState& state = controller.get_class(priority_);
   --state.counts.active_count;
   if (is_running_counter_) controller.add_running_counters(-1);
+  if (claim_.office != nullptr)
+    controller.office_shares_.remove_claim(claim_, has_succeeded_ ? std::optional(cost_) : std::nullopt);
   if (!is_started_) return;
-  if (counter_grant_)
-    controller.get_counter_window(counter_kind_).finish_request(office_, *counter_grant_, has_succeeded_);
+  if (counter_grant_) {
+    controller.get_counter_window(counter_kind_)
+        .finish_request(office_, *counter_grant_, has_succeeded_, lock_wait_);
+  }
   if (position_) controller.started_tickets_.erase(*position_);
   state.counts.latencies.add_sample(controller.runtime_.now() - arrival_time_);
   state.counts.recent_cost += cost_;
@@ -69,11 +83,11 @@ AdmissionController::Ticket::~Ticket() {
     controller.background_costs_[is_commit() ? 1 : 0].unsampled_cost += cost_;
   if (!grant_) return;
   get_window(controller).finish_request(*grant_, cost_);
-  controller.runtime_.post(controller.make_start_task(priority_));
+  controller.runtime_.post(controller.make_start_task(window_class_));
 }
 
 WorkWindow& AdmissionController::Ticket::get_window(AdmissionController& controller) const {
-  ClassState& state = controller.get_class(priority_);
+  ClassState& state = controller.get_class(window_class_);
   return is_blocked_ ? state.blocked : state.get_window(is_commit());
 }
 
@@ -90,6 +104,7 @@ void AdmissionController::Ticket::wait_for_start(Completion<> done) {
   const auto self = controller_.lock();
   if (!self) return;
   AdmissionController& controller = **self;
+  if (claim_.office != nullptr) controller.office_shares_.start_request(claim_, cost_);
   const bool is_small_counter = priority_ == WorkClass::kCounter && cost_ < WorkWindow::kLargeCost;
   if (controller.is_enabled_ && !is_small_counter) return wait_for_work_window(controller, std::move(done));
   if (controller.is_enabled_ && !is_blocked_) return wait_for_counter_window(controller, std::move(done));
@@ -104,12 +119,12 @@ void AdmissionController::Ticket::record_start(AdmissionController& controller) 
 
 void AdmissionController::Ticket::wait_for_counter_window(AdmissionController& controller,
                                                           Completion<> done) {
-  is_running_counter_ = true;
-  controller.add_running_counters(1);
+  is_running_counter_ = !claim_.is_flooding;
+  if (is_running_counter_) controller.add_running_counters(1);
   controller.get_counter_window(counter_kind_)
       .push_request(office_, deadline_, std::move(resources_),
                     [this, &controller, done = std::move(done)](std::optional<CounterWindow::Grant> grant) {
-                      if (!grant) return done(tl::unexpected(controller.make_refusal(priority_)));
+                      if (!grant) return done(tl::unexpected(controller.make_refusal(priority_, claim_)));
                       counter_grant_ = grant;
                       record_start(controller);
                       done({});
@@ -117,15 +132,19 @@ void AdmissionController::Ticket::wait_for_counter_window(AdmissionController& c
 }
 
 void AdmissionController::Ticket::wait_for_work_window(AdmissionController& controller, Completion<> done) {
-  ClassState& state = controller.get_class(priority_);
+  ClassState& state = controller.get_class(window_class_);
   if (list_volumes_) volumes_ = std::exchange(list_volumes_, nullptr)();
   WorkWindow& window = get_window(controller);
   // A read's bytes are known only from its reply.
-  const WorkClass priority = priority_;
+  const WorkClass priority = window_class_;
   const Duration max_wait = window.push_request(
-      is_commit() ? cost_ : std::max(cost_, window.get_mean_cost()), deadline_, volumes_,
+      {.office = office_,
+       .is_flooding = claim_.is_flooding,
+       .cost = is_commit() ? cost_ : std::max(cost_, window.get_mean_cost()),
+       .deadline = deadline_,
+       .volumes = volumes_},
       [this, &controller, done = std::move(done)](std::optional<WorkWindow::Grant> grant) {
-        if (!grant) return done(tl::unexpected(controller.make_refusal(priority_)));
+        if (!grant) return done(tl::unexpected(controller.make_refusal(priority_, claim_)));
         record_start(controller);
         grant_ = grant;
         position_ = controller.started_tickets_.insert(controller.started_tickets_.end(), this);
@@ -152,8 +171,8 @@ void AdmissionController::Ticket::record_reply(const Error* error) {
     case ErrorCode::kResourceExhausted:
       ++counts.refused_count;
       if (priority_ == WorkClass::kCounter && !is_commit() && !is_blocked_ && !has_short_timeout &&
-          (is_started_ || !is_running_counter_))
-        (*self)->busy_read_end_time_ = (*self)->runtime_.now() + kSlowTimeConstant;
+          !claim_.is_flooding && (is_started_ || !is_running_counter_))
+        (*self)->record_busy_read(*this);
       break;
     case ErrorCode::kUnavailable:
     case ErrorCode::kDeadlineExceeded:
@@ -180,6 +199,15 @@ AdmissionController::AdmissionController(AdmissionLaw law, Runtime& runtime, Loa
       turn_(runtime, load),
       classes_{{{runtime, nullptr}, {runtime, &turn_}, {runtime, &turn_}}} {}
 
+void AdmissionController::record_busy_read(const Ticket& ticket) {
+  const Time now = runtime_.now();
+  // One office alone may have exceeded its share of the link.
+  if (!ticket.is_office_named_ || (now < busy_office_end_time_ && ticket.office_ != busy_office_))
+    busy_read_end_time_ = now + kSlowTimeConstant;
+  busy_office_ = ticket.office_;
+  busy_office_end_time_ = now + kSlowTimeConstant;
+}
+
 bool AdmissionController::do_reads_compete() {
   // The delay alone dips whenever a window is small, and the commits of the reads of that moment would be
   // refused.
@@ -187,11 +215,11 @@ bool AdmissionController::do_reads_compete() {
          get_counter_window(RequestKind::kRead).get_mean_latency() > kMaxIdleReadLatency;
 }
 
-bool AdmissionController::must_refuse(const AdmissionRequest& request) {
-  ClassState& state = get_class(request.priority);
+bool AdmissionController::must_refuse(const AdmissionRequest& request, WorkClass window_class) {
+  ClassState& state = get_class(window_class);
   const bool is_commit = request.kind == RequestKind::kCommit;
   if (request.priority != WorkClass::kCounter)
-    return load_.must_refuse_background_work() || state.get_window(is_commit).is_queue_full();
+    return load_.must_refuse_background_work() || state.get_window(is_commit).is_queue_full(request.office);
   if (state.counts.active_count >= kMaxCounterCount) return true;
   if (request.is_lookup) {
     return !lookup_limiter_.try_admit_lookup() ||
@@ -216,25 +244,35 @@ bool AdmissionController::must_refuse(const AdmissionRequest& request) {
   return false;
 }
 
-Result<std::shared_ptr<AdmissionController::Ticket>> AdmissionController::admit(
-    const AdmissionRequest& request) {
-  const bool is_refused = is_enabled_ && must_refuse(request);
+Result<std::shared_ptr<AdmissionController::Ticket>> AdmissionController::admit(AdmissionRequest request) {
+  OfficeShares::Claim claim;
+  if (is_enabled_ && request.priority == WorkClass::kCounter) {
+    claim = office_shares_.add_claim({.office = request.office,
+                                      .is_lookup = request.is_lookup,
+                                      .is_office_named = request.is_office_named},
+                                     runtime_.get_task_time());
+    if (claim.is_surplus) request.priority = WorkClass::kBatch;
+  }
+  const bool is_refused = is_enabled_ && must_refuse(request, choose_window_class(request.priority, claim));
   if (request.priority == WorkClass::kCounter) ++(is_refused ? refused_head_count_ : admitted_head_count_);
   if (!is_refused && request.priority == WorkClass::kCounter && !request.is_lookup)
     lookup_limiter_.record_transaction_request();
-  if (is_refused) {
-    ++get_class(request.priority).counts.refused_count;
-    return tl::unexpected(make_refusal(request.priority));
-  }
-  return std::make_shared<Ticket>(*this, request);
+  if (!is_refused) return std::make_shared<Ticket>(*this, request, claim);
+  ++get_class(request.priority).counts.refused_count;
+  Error refusal = make_refusal(request.priority, claim);
+  if (claim.office != nullptr) office_shares_.remove_claim(claim, std::nullopt);
+  return tl::unexpected(std::move(refusal));
 }
 
-Error AdmissionController::make_refusal(WorkClass priority) {
+Error AdmissionController::make_refusal(WorkClass priority, const OfficeShares::Claim& claim) {
+  OfficeShares::record_refusal(claim, runtime_.now());
   const bool is_counter = priority == WorkClass::kCounter;
   const auto delay_ms = static_cast<uint32_t>((is_counter ? retry_delay_ : kTargetLatency) / 1ms);
+  const char* message = is_counter         ? "the cluster is overloaded"
+                        : claim.is_surplus ? "this office has more requests in progress than its share"
+                                           : "the cluster is busy with higher-priority work";
   // Between one and two times the delay, so that refused clients do not return together.
-  return {ErrorCode::kResourceExhausted,
-          is_counter ? "the cluster is overloaded" : "the cluster is busy with higher-priority work",
+  return {ErrorCode::kResourceExhausted, message,
           delay_ms + static_cast<uint32_t>(runtime_.generate_random() % delay_ms)};
 }
 
@@ -294,6 +332,8 @@ bool AdmissionController::is_saturated() const {
 }
 
 bool AdmissionController::has_waiting_counters() const {
+  // Those of a flooding office do not count.
+  if (running_counter_count_ == 0) return false;
   const LoopLoad loop = runtime_.get_load();
   if (running_counter_count_ >= kMinLoopWaitCount && loop.busy_fraction > kBusyLoopFraction &&
       loop.queueing_delay > kMaxBurstWait)
@@ -310,6 +350,9 @@ void AdmissionController::adjust(Duration elapsed) {
   const bool must_lookups_yield = load_.must_refuse_background_work() || load_.must_lookups_yield_to_repair();
   lookup_limiter_.adjust(elapsed, must_lookups_yield && do_reads_compete());
   adjust_retry_delay(elapsed);
+  office_shares_.adjust({.are_counters_waiting = load_.must_background_work_yield(),
+                         .are_counters_refused = is_refusing_counters()},
+                        runtime_.now());
   release_stalled_writes();
   turn_.adjust();
   adjust_work_windows(elapsed);

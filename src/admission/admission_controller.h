@@ -8,6 +8,7 @@
 #include "admission/counter_window.h"
 #include "admission/latency_counts.h"
 #include "admission/lookup_limiter.h"
+#include "admission/office_shares.h"
 #include "admission/work_window.h"
 #include "common/control_options.h"
 #include "common/result.h"
@@ -25,6 +26,8 @@ struct AdmissionRequest {
   Time deadline = Time::max();
   // Its token cannot write, so it is part of no transaction.
   bool is_lookup = false;
+  // Otherwise `office` is the name of the token, which the whole registry may share.
+  bool is_office_named = false;
 };
 
 // Decides whether and when this node starts a client request (docs/admission.md). A small counter request
@@ -34,9 +37,13 @@ class AdmissionController {
   // Held until the request is answered. It may outlive the controller.
   class Ticket {
    public:
-    Ticket(AdmissionController& controller, const AdmissionRequest& request);
+    Ticket(AdmissionController& controller, const AdmissionRequest& request, OfficeShares::Claim claim);
     Ticket(const Ticket&) = delete;
-    ~Ticket();
+    ~Ticket() { release(); }
+    // That of the request, or batch for the surplus of an office.
+    [[nodiscard]] WorkClass get_priority() const { return priority_; }
+    // Whose windows and memory it uses: those of its priority, or of reports for a surplus.
+    [[nodiscard]] WorkClass get_window_class() const { return window_class_; }
     // Adds to the request's cost: before the start what the request shows, and later what it turns out to
     // need.
     void charge(size_t operation_count, size_t bytes);
@@ -56,26 +63,41 @@ class AdmissionController {
     void wait_for_start(Completion<> done);
     // Counts the reply in ClassCounts. `error` is null for a success.
     void record_reply(const Error* error);
+    // For a commit: how long it has waited for the locks of other transactions. That is no backlog.
+    void set_lock_wait(Duration lock_wait) { lock_wait_ = lock_wait; }
+    // For a request whose result is known, and whose reply is delayed on purpose. It may be repeated.
+    void release_before_reply() {
+      has_succeeded_ = true;
+      release();
+    }
 
    private:
     friend class AdmissionController;
 
     [[nodiscard]] bool is_commit() const { return kind_ == RequestKind::kCommit; }
     [[nodiscard]] WorkWindow& get_window(AdmissionController& controller) const;
+    // Ends the request's use of its window and share, and its latency.
+    void release();
     void record_start(AdmissionController& controller);
     void wait_for_counter_window(AdmissionController& controller, Completion<> done);
     void wait_for_work_window(AdmissionController& controller, Completion<> done);
 
     const std::weak_ptr<AdmissionController*> controller_;
     const WorkClass priority_;
+    const WorkClass window_class_;
     const RequestKind kind_;
     // Selects the CounterWindow.
     RequestKind counter_kind_ = kind_;
     const std::string office_;
+    const bool is_office_named_;
+    // Without an office unless the request has asked for counter priority.
+    OfficeShares::Claim claim_;
     const Time arrival_time_;
     const Time deadline_;
     double cost_ = 0;
+    Duration lock_wait_{};
     bool is_started_ = false;
+    bool is_released_ = false;
     bool has_succeeded_ = false;
     bool is_blocked_ = false;
     // Whether it counts in `running_counter_count_`.
@@ -110,7 +132,7 @@ class AdmissionController {
   void set_law(AdmissionLaw law) { is_enabled_ = law != AdmissionLaw::kOff; }
 
   // Fails with kResourceExhausted and a retry delay.
-  Result<std::shared_ptr<Ticket>> admit(const AdmissionRequest& request);
+  Result<std::shared_ptr<Ticket>> admit(AdmissionRequest request);
   // Call after each sample of the load monitor, with its result.
   void adjust(Duration elapsed);
 
@@ -154,8 +176,10 @@ class AdmissionController {
   ClassState& get_class(WorkClass priority) { return classes_[static_cast<size_t>(priority)]; }
   CounterWindow& get_counter_window(RequestKind kind) { return counter_windows_[static_cast<size_t>(kind)]; }
   [[nodiscard]] bool do_reads_compete();
-  bool must_refuse(const AdmissionRequest& request);
-  Error make_refusal(WorkClass priority);
+  bool must_refuse(const AdmissionRequest& request, WorkClass window_class);
+  Error make_refusal(WorkClass priority, const OfficeShares::Claim& claim);
+  // A volume or a limit other than the windows has refused a counter's read or scan.
+  void record_busy_read(const Ticket& ticket);
   void start_waiting_requests(WorkClass priority);
   [[nodiscard]] Task make_start_task(WorkClass priority) const;
   void add_running_counters(int count);
@@ -174,12 +198,16 @@ class AdmissionController {
   std::array<CounterWindow, 3> counter_windows_;
   CommitForecast commit_forecast_;
   LookupLimiter lookup_limiter_;
+  OfficeShares office_shares_;
   // Of counters: what a refusal tells the client, and the decisions of admit() since the last adjustment.
   Duration retry_delay_;
   int admitted_head_count_ = 0;
   int refused_head_count_ = 0;
   // Until then, NodeLoad.has_busy_counter_reads is set.
   Time busy_read_end_time_ = Time::min();
+  // Of the latest busy read.
+  std::string busy_office_;
+  Time busy_office_end_time_ = Time::min();
   WriteTurn turn_;
   // By WorkClass.
   std::array<ClassState, 3> classes_;

@@ -133,8 +133,11 @@ bool CounterWindow::is_overtaken(const ActiveRequest& request) const {
   return request.has_left_window || passed_start_time_ > request.sample.start_time + kOvertakingDelay;
 }
 
-void CounterWindow::finish_request(std::string_view office, Grant grant, bool has_succeeded) {
-  const LatencyLimit::Sample sample = grant->sample;
+void CounterWindow::finish_request(std::string_view office, Grant grant, bool has_succeeded,
+                                   Duration lock_wait) {
+  const Time now = runtime_.now();
+  LatencyLimit::Sample sample = grant->sample;
+  sample.lock_wait = lock_wait;
   const bool was_overtaken = is_overtaken(*grant);
   if (!grant->has_left_window) {
     TWINSTORE_CHECK(active_count_ > 0);
@@ -142,11 +145,11 @@ void CounterWindow::finish_request(std::string_view office, Grant grant, bool ha
     ++finished_count_;
   }
   resources_.finish_request(grant->resources, sample.start_time, has_succeeded);
+  resources_.record_lock_wait(grant->resources, lock_wait, now);
   active_requests_.erase(grant);
   remove_request(office);
   if (is_starting_) return;
-  const Time now = runtime_.now();
-  if (!was_overtaken && (has_succeeded || now - sample.start_time > limit_.get_target()))
+  if (!was_overtaken && (has_succeeded || now - sample.start_time - lock_wait > limit_.get_target()))
     limit_.add_sample(sample, now);
   if (has_succeeded) {
     std::shift_left(succeeded_start_times_.begin(), succeeded_start_times_.end(), 1);
@@ -162,8 +165,9 @@ void CounterWindow::finish_request(std::string_view office, Grant grant, bool ha
 
 void CounterWindow::release_overtaken_requests(Duration elapsed) {
   const Duration period = limit_.get_unloaded_latency() + kMaxResourceDelay;
-  resources_.adjust(elapsed, period);
-  for (const auto& [resource, queue] : resource_queues_) resources_.keep_limit(resource);
+  const Time now = runtime_.now();
+  resources_.adjust(elapsed, period, std::max(limit_.get_unloaded_latency(), limit_.get_mean_latency()), now);
+  for (const auto& [resource, queue] : resource_queues_) resources_.keep_limit(resource, now);
   for (ActiveRequest& request : active_requests_) {
     if (!is_overtaken(request)) break;
     if (!std::exchange(request.has_left_window, true)) {
@@ -171,7 +175,7 @@ void CounterWindow::release_overtaken_requests(Duration elapsed) {
       --active_count_;
       ++finished_count_;
     }
-    if (runtime_.now() - request.sample.start_time > period)
+    if (now - request.sample.start_time > period)
       resources_.add_late_request(request.resources, request.sample.start_time + kOvertakingDelay);
   }
 }

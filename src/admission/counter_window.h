@@ -20,7 +20,8 @@ namespace twinstore {
 //
 // A backlog in something that all requests need keeps their order. So a request that later ones overtake
 // waits for something else: a lock, a failover or one slow node. It leaves the window, and its latency does
-// not count. ResourceLimits bounds such requests, and delays only those that need the same resource.
+// not count. Nor does the time for which an owner reports that a commit waited for its locks.
+// ResourceLimits bounds such requests, and delays only those that need the same resource.
 class CounterWindow {
   struct ActiveRequest {
     LatencyLimit::Sample sample;
@@ -52,7 +53,7 @@ class CounterWindow {
   bool check_overload(std::string_view office, double window_count, double expected_count = 0);
   // `task` may run inline. `office` stays valid as long as `task`.
   void push_request(std::string_view office, Time deadline, ResourceList resources, StartTask task);
-  void finish_request(std::string_view office, Grant grant, bool has_succeeded);
+  void finish_request(std::string_view office, Grant grant, bool has_succeeded, Duration lock_wait);
   // Call once per kLoadSampleInterval.
   void adjust(Duration elapsed, const ClusterState& cluster);
 

@@ -74,7 +74,8 @@ double LatencyLimit::get_current_limit() const {
 }
 
 void LatencyLimit::add_sample(const Sample& sample, Time now) {
-  const double seconds = std::clamp(divide_durations(now - sample.start_time, 1s), 1e-6, kMaxSampleSeconds);
+  const double seconds =
+      std::clamp(divide_durations(now - sample.start_time - sample.lock_wait, 1s), 1e-6, kMaxSampleSeconds);
   if (probe_) return add_probe_sample(sample, seconds, now);
   if (sample.start_time < probe_end_time_) return;
   const double weight = 1 / std::max(kMinSampleCount, mean_concurrency_);

@@ -18,6 +18,8 @@ class LatencyLimit {
     Time start_time{};
     // The requests in progress at its start, including itself.
     size_t concurrency = 0;
+    // The part of its latency that it spent behind other transactions' locks.
+    Duration lock_wait{};
   };
 
   // The state of the window since the previous adjustment.

@@ -28,11 +28,20 @@ WorkWindow::WorkWindow(const Runtime& runtime, WriteTurn* turn)
       turn_(turn),
       mean_latency_(2 * kSampleWeight * divide_durations(kTargetLatency, 1s)) {}
 
-bool WorkWindow::is_queue_full() const { return entries_.size() >= kMaxWaitingCount; }
+bool WorkWindow::is_queue_full(std::string_view office) const {
+  if (waiting_count_ < kMaxWaitingCount) return false;
+  const auto queue = std::ranges::find(queues_, office, &Queue::get_office);
+  return (queue == queues_.end() ? 0 : queue->get_length()) + 1 >=
+         std::ranges::max_element(queues_, {}, &Queue::get_length)->get_length();
+}
 
 double WorkWindow::get_queue_pressure() const {
-  return entries_.empty() ? 0
-                          : divide_durations(runtime_.now() - entries_.front().arrival_time, kTargetLatency);
+  Duration longest_wait{};
+  for (const Queue& queue : queues_) {
+    if (!queue.entries.back().request.is_flooding)
+      longest_wait = std::max(longest_wait, runtime_.now() - queue.entries.front().arrival_time);
+  }
+  return divide_durations(longest_wait, kTargetLatency);
 }
 
 bool WorkWindow::is_near_minimum() const { return pressure_limit_ <= 4 * kMinimumShare * mean_cost_; }
@@ -41,36 +50,61 @@ bool WorkWindow::is_within_minimum(double cost) const {
   return active_count_ == 0 || (has_minimum_ && active_cost_ + cost <= kMinimumCost);
 }
 
-Duration WorkWindow::push_request(double cost, Time deadline, std::span<const VolumeId> volumes,
-                                  StartTask task) {
+WorkWindow::StartTask WorkWindow::take_entry(std::list<Queue>::iterator queue,
+                                             const std::deque<Entry>::iterator& entry) {
+  StartTask task = std::move(entry->task);
+  queue->entries.erase(entry);
+  --waiting_count_;
+  if (queue->entries.empty()) queues_.erase(queue);
+  return task;
+}
+
+Duration WorkWindow::push_request(const Request& request, StartTask task) {
   const Time now = runtime_.now();
-  const Duration max_wait = (deadline - now) / kTimeoutDivisor;
+  const Duration max_wait = (request.deadline - now) / kTimeoutDivisor;
   // A refusal is better than an unknown outcome. A request that would run alone refreshes the estimate.
-  const bool is_too_late = divide_durations(max_wait, 1s) < mean_latency_ && !is_within_minimum(cost);
-  if (is_too_late || is_queue_full()) {
+  const bool is_too_late = divide_durations(max_wait, 1s) < mean_latency_ && !is_within_minimum(request.cost);
+  if (is_too_late || is_queue_full(request.office)) {
     task(std::nullopt);
-  } else {
-    entries_.push_back({cost, now, now + max_wait, volumes, std::move(task)});
+    return max_wait;
+  }
+  const auto queue = std::ranges::find(queues_, request.office, &Queue::get_office);
+  (queue == queues_.end() ? queues_.emplace_back(start_tag_) : *queue)
+      .entries.push_back({request, now, now + max_wait, std::move(task)});
+  if (++waiting_count_ > kMaxWaitingCount) {
+    const auto longest = std::ranges::max_element(queues_, {}, &Queue::get_length);
+    take_entry(longest, std::prev(longest->entries.end()))(std::nullopt);
   }
   return max_wait;
 }
 
 void WorkWindow::start_requests(bool is_paused) {
   // A task may answer its request inline, and the next request may arrive before it returns.
-  while (!is_paused && !entries_.empty()) {
+  while (!is_paused && !queues_.empty()) {
+    const auto queue = std::ranges::min_element(queues_, {}, &Queue::start_tag);
     // When few can start, the newest have the most time left for the requests that follow them.
-    const auto entry = is_near_minimum() ? std::prev(entries_.end()) : entries_.begin();
-    const std::optional<Grant> grant = try_grant(entry->cost);
+    const auto entry = is_near_minimum() ? std::prev(queue->entries.end()) : queue->entries.begin();
+    const std::optional<Grant> grant = try_grant(entry->request.cost);
     if (!grant) break;
-    const StartTask task = std::move(entry->task);
-    entries_.erase(entry);
-    task(grant);
+    // An office that arrives next shares this request's time, and so precedes this office's next one.
+    start_tag_ =
+        std::max(start_tag_, queue->start_tag) + grant->cost / static_cast<double>(queues_.size() + 1);
+    queue->start_tag += grant->cost;
+    take_entry(queue, entry)(grant);
   }
+  refuse_expired_requests();
+}
+
+void WorkWindow::refuse_expired_requests() {
+  const Time now = runtime_.now();
   std::vector<StartTask> expired_tasks;
-  for (Entry& entry : entries_) {
-    if (runtime_.now() >= entry.expiry) expired_tasks.push_back(std::exchange(entry.task, nullptr));
+  for (Queue& queue : queues_) {
+    for (Entry& entry : queue.entries) {
+      if (now >= entry.expiry) expired_tasks.push_back(std::exchange(entry.task, nullptr));
+    }
+    waiting_count_ -= std::erase_if(queue.entries, [](const Entry& entry) { return !entry.task; });
   }
-  std::erase_if(entries_, [](const Entry& entry) { return !entry.task; });
+  queues_.remove_if([](const Queue& queue) { return queue.entries.empty(); });
   for (const StartTask& task : expired_tasks) task(std::nullopt);
 }
 
@@ -91,11 +125,13 @@ std::optional<WorkWindow::Grant> WorkWindow::try_grant(double cost) {
 }
 
 void WorkWindow::refuse_requests(const std::set<VolumeId>& volumes) {
-  for (Entry& entry : entries_) {
-    if (std::ranges::any_of(entry.volumes, [&](VolumeId id) { return volumes.contains(id); }))
-      entry.expiry = runtime_.now();
+  for (Queue& queue : queues_) {
+    for (Entry& entry : queue.entries) {
+      if (std::ranges::any_of(entry.request.volumes, [&](VolumeId id) { return volumes.contains(id); }))
+        entry.expiry = runtime_.now();
+    }
   }
-  start_requests(/*is_paused=*/true);
+  refuse_expired_requests();
 }
 
 void WorkWindow::release_grant(const Grant& grant, Duration turn_delay) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <set>
 #include <span>
 
@@ -12,11 +13,22 @@ namespace twinstore {
 //
 // The window is the lower of two limits. One follows the pressure, and bounds the mean cost in progress: a
 // larger request runs alone, and a pause follows it. The other is the cost that, judging
-// by recent requests, would finish within a target latency.
+// by recent requests, would finish within a target latency. The offices that wait get equal shares of the
+// cost.
 class WorkWindow {
  public:
   // From this cost on a request is large: 512 operations, or 1 MiB.
   static constexpr double kLargeCost = 512;
+
+  // The views stay valid as long as its StartTask.
+  struct Request {
+    std::string_view office;
+    // See OfficeShares. Nothing yields to its wait.
+    bool is_flooding = false;
+    double cost = 0;
+    Time deadline{};
+    std::span<const VolumeId> volumes;
+  };
 
   // What finish_request() needs to know about a request.
   struct Grant {
@@ -32,15 +44,15 @@ class WorkWindow {
   // If `turn` is not null, a large request beyond the latency limit needs it.
   WorkWindow(const Runtime& runtime, WriteTurn* turn);
 
-  [[nodiscard]] bool is_queue_full() const;
+  // A full queue still has room for an office with fewer requests than another, which then loses one.
+  [[nodiscard]] bool is_queue_full(std::string_view office) const;
   // The longest wait of a queued request, divided by the target latency.
   [[nodiscard]] double get_queue_pressure() const;
   [[nodiscard]] bool is_near_minimum() const;
   // Of recent requests.
   [[nodiscard]] double get_mean_cost() const { return mean_cost_; }
   // Returns how long the request may wait. Only start_requests() starts it, or refuses it after that time.
-  // `volumes` stays valid as long as `task`.
-  Duration push_request(double cost, Time deadline, std::span<const VolumeId> volumes, StartTask task);
+  Duration push_request(const Request& request, StartTask task);
   // Refuses the requests that have waited too long. Unless `is_paused`, starts those that fit.
   void start_requests(bool is_paused);
   void finish_request(const Grant& grant, double real_cost);
@@ -58,20 +70,34 @@ class WorkWindow {
 
  private:
   struct Entry {
-    double cost;
+    Request request;
     Time arrival_time;
     Time expiry;
-    std::span<const VolumeId> volumes;
     StartTask task;
+  };
+  // Of one office.
+  struct Queue {
+    [[nodiscard]] std::string_view get_office() const { return entries.front().request.office; }
+    [[nodiscard]] size_t get_length() const { return entries.size(); }
+
+    // As in start-time fair queueing, in cost units. The lowest starts a request next.
+    double start_tag = 0;
+    // In order of arrival, and never empty.
+    std::deque<Entry> entries;
   };
 
   [[nodiscard]] bool is_within_minimum(double cost) const;
+  StartTask take_entry(std::list<Queue>::iterator queue, const std::deque<Entry>::iterator& entry);
+  void refuse_expired_requests();
   std::optional<Grant> try_grant(double cost);
   void update_debt();
 
   const Runtime& runtime_;
   WriteTurn* const turn_;
-  std::deque<Entry> entries_;
+  std::list<Queue> queues_;
+  // Of the next new Queue.
+  double start_tag_ = 0;
+  size_t waiting_count_ = 0;
   size_t active_count_ = 0;
   double active_cost_ = 0;
   double mean_cost_ = 1;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -49,9 +50,13 @@ struct RequestTrace {
   std::optional<Time> body_time;
   std::optional<Time> start_time;
   std::optional<Time> result_time;
-  // Of a commit whose record was appended: as in wire::LockTiming.
+  // Of a commit: as in wire::LockTiming.
   std::optional<Duration> lock_duration;
+  Duration lock_wait{};
   VolumeId last_voting_volume = 0;
+
+  // Set for a Commit. Call it, before the reply, if the reply is delayed on purpose. That is no backlog.
+  std::function<void()> release_admission;
 };
 
 // Identifies the office of `trace` to other nodes. It is 0 if `trace` is null.

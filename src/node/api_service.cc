@@ -359,23 +359,34 @@ Result<ApiService::CallPointer> ApiService::parse_call(const HttpRequest& head, 
   trace->priority = *priority;
   const Result<Duration> timeout = parse_timeout(head.headers);
   if (!timeout) return tl::unexpected(timeout.error());
-  const Time deadline = runtime_.now() + *timeout - get_reply_margin(*priority, *timeout);
+  const auto get_deadline = [&] {
+    return runtime_.now() + *timeout - get_reply_margin(trace->priority, *timeout);
+  };
+  std::shared_ptr<AdmissionController::Ticket> ticket;
+  if (route.needs_admission) {
+    auto admitted = admit_request(head, route, **credential, *priority, get_deadline());
+    if (!admitted) return tl::unexpected(std::move(admitted.error()));
+    ticket = std::move(*admitted);
+    trace->priority = ticket->get_priority();
+  }
   // A reader looks up the transactions of others, so its prefixes say nothing about their names.
-  const RequestContext context{*priority, deadline,
+  const RequestContext context{trace->priority, get_deadline(),
                                can_write(**credential) ? &(*credential)->prefixes() : nullptr, trace.get()};
-  return admit_call(
-      head, route,
-      std::make_shared<RpcCall>(runtime_, memory_, *route.method, codec, context, std::move(*credential)));
+  return std::make_shared<RpcCall>(runtime_, memory_, *route.method, codec, context, std::move(*credential),
+                                   std::move(ticket));
 }
 
-Result<ApiService::CallPointer> ApiService::admit_call(const HttpRequest& head, const Route& route,
-                                                       CallPointer call) {
-  if (!route.needs_admission) return call;
+Result<std::shared_ptr<AdmissionController::Ticket>> ApiService::admit_request(const HttpRequest& head,
+                                                                               const Route& route,
+                                                                               const Credential& credential,
+                                                                               WorkClass priority,
+                                                                               Time deadline) {
   if (backend_.is_suspended()) return make_error(ErrorCode::kUnavailable, "this node is suspended");
-  AdmissionRequest request{.priority = call->context.priority,
-                           .office = get_office(head.headers, *call->credential),
-                           .deadline = call->context.deadline,
-                           .is_lookup = !can_write(*call->credential)};
+  AdmissionRequest request{.priority = priority,
+                           .office = get_office(head.headers, credential),
+                           .deadline = deadline,
+                           .is_lookup = !can_write(credential),
+                           .is_office_named = is_office_named(head.headers, credential)};
   if (route.handler == &ApiService::handle_commit || route.handler == &ApiService::handle_put_outcomes)
     request.kind = RequestKind::kCommit;
   if (route.handler == &ApiService::handle_scan || route.handler == &ApiService::handle_read_changes)
@@ -384,10 +395,7 @@ Result<ApiService::CallPointer> ApiService::admit_call(const HttpRequest& head, 
   // A client waits for a busy node, and an isolated one may stay busy.
   if (!admitted && request.priority != WorkClass::kCounter && !backend_.is_map_recent())
     return make_unconfirmed_map_error();
-  return std::move(admitted).map([&](auto ticket) {
-    call->ticket = std::move(ticket);
-    return std::move(call);
-  });
+  return admitted;
 }
 
 template <typename Response>
@@ -482,6 +490,7 @@ Result<> ApiService::handle_commit(RpcCall& call, RpcCall::Message& message) {
   declare_volumes(call, list_commit_volumes());
   declare_mutations(request, *call.ticket);
   call.ticket->set_volume_lister(list_commit_volumes);
+  call.trace->release_admission = [&call] { call.ticket->release_before_reply(); };
   call.start_work(request.conditions_size() + request.mutations_size(),
                   lifetime_.bind([this, &call, &request] {
                     backend_.commit(call.context, std::move(request),

@@ -54,7 +54,10 @@ class ApiService : public HttpHandler {
                                                          const Error& error);
   Result<CallPointer> parse_call(const HttpRequest& head, const Route& route, Codec codec,
                                  const RequestMonitor::Trace& trace);
-  Result<CallPointer> admit_call(const HttpRequest& head, const Route& route, CallPointer call);
+  Result<std::shared_ptr<AdmissionController::Ticket>> admit_request(const HttpRequest& head,
+                                                                     const Route& route,
+                                                                     const Credential& credential,
+                                                                     WorkClass priority, Time deadline);
   void start_call(Handler handler, const CallPointer& call, std::string body);
   void run_handler(Handler handler, const CallPointer& call, RpcCall::Message& request,
                    bool is_map_confirmed);

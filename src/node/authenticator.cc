@@ -50,6 +50,10 @@ std::string_view get_office(const HttpHeaders& headers, const Credential& creden
   return find_header(headers, "twinstore-office").value_or(credential.name());
 }
 
+bool is_office_named(const HttpHeaders& headers, const Credential& credential) {
+  return get_office(headers, credential).data() != credential.name().data();
+}
+
 Result<WorkClass> resolve_priority(const HttpHeaders& headers, const Credential& credential) {
   const auto highest = static_cast<WorkClass>(
       std::min(credential.highest_priority(), static_cast<uint32_t>(WorkClass::kReport)));

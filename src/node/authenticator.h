@@ -29,6 +29,9 @@ class Authenticator {
 // The office of `credential`, else that in the Twinstore-Office header, else the name of `credential`.
 std::string_view get_office(const HttpHeaders& headers, const Credential& credential);
 
+// Whether get_office() returns more than the name of `credential`.
+bool is_office_named(const HttpHeaders& headers, const Credential& credential);
+
 // The class in the Twinstore-Priority header, by default the highest that `credential` may claim.
 Result<WorkClass> resolve_priority(const HttpHeaders& headers, const Credential& credential);
 

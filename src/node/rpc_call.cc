@@ -116,6 +116,7 @@ void RpcCall::send_body(std::string body) {
 void RpcCall::send_response(HttpResponse response) {
   request_.reset();
   const auto finished_ticket = std::move(ticket);
+  if (finished_ticket) finished_ticket->set_lock_wait(trace->lock_wait);
   std::exchange(respond, nullptr)(std::move(response));
 }
 

@@ -23,13 +23,16 @@ class RpcCall : public std::enable_shared_from_this<RpcCall> {
   using Message = google::protobuf::Message;
 
   RpcCall(Runtime& runtime, const MemoryBudget& memory, const google::protobuf::MethodDescriptor& method,
-          Codec codec, RequestContext context, std::shared_ptr<const Credential> credential)
+          Codec codec, RequestContext context, std::shared_ptr<const Credential> credential,
+          std::shared_ptr<AdmissionController::Ticket> ticket)
       : method(method),
         context(context),
         credential(std::move(credential)),
+        ticket(std::move(ticket)),
         runtime_(runtime),
         codec_(codec),
-        memory_(memory.make_reservation(context.priority)) {}
+        memory_(memory.make_reservation(this->ticket ? this->ticket->get_window_class() : context.priority)) {
+  }
 
   // Calls `done`, possibly inline, with a message of the method's input type, or answers with an error.
   void decode_request(std::string body, std::function<void(Message&)> done);

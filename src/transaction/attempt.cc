@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kQueryInterval = 300ms;
 constexpr Duration kOverdueDuration = 1s;
 constexpr Duration kBlockedDuration = 3s;
+// A key whose last write is older is not hot.
+constexpr Duration kHotKeyWriteInterval = 1s;
 
 void send_vote_message(const OwnerContext& owner, NodeId coordinator, VolumeId log, AttemptId attempt,
                        wire::PeerMessage& message) {
@@ -65,10 +67,17 @@ void Attempt::start() {
     return refuse(std::move(*refusal));
   stage_ = Stage::kLocking;
   records_.add_locks(*this);
-  if (owner_.locks.acquire(*this)) handle_grant();
+  if (owner_.locks.acquire(*this)) return handle_grant();
+  wait_start_time_ = owner_.node.runtime.get_task_time();
+}
+
+void Attempt::end_lock_wait() {
+  if (const std::optional<Time> start_time = std::exchange(wait_start_time_, std::nullopt))
+    lock_wait_ = owner_.node.runtime.get_task_time() - *start_time;
 }
 
 void Attempt::handle_grant() {
+  end_lock_wait();
   stage_ = Stage::kChecking;
   records_.check([this] { finish_check(); });
 }
@@ -108,14 +117,31 @@ void Attempt::send_approval() const {
   wire::Vote& vote = *message.mutable_vote();
   vote.set_timestamp(timestamp_);
   vote.set_durability(durability_);
+  vote.set_lock_wait_us(lock_wait_ / 1us);
   vote.mutable_results()->MergeFrom(records_.get_results());
   if (!records_.get_error().empty()) vote.set_error(records_.get_error());
   send_vote_message(owner_, coordinator_, lock_.log(), AttemptId{lock_.attempt_id()}, message);
 }
 
 void Attempt::refuse(wire::Vote vote) {
+  end_lock_wait();
+  // With a stored outcome, it has waited for an earlier send of its own request.
+  if (!vote.has_earlier_outcome()) vote.set_lock_wait_us(lock_wait_ / 1us);
+  set_retry_delay(vote);
   send_vote(owner_, coordinator_, lock_.log(), AttemptId{lock_.attempt_id()}, std::move(vote));
   finish();
+}
+
+void Attempt::set_retry_delay(wire::Vote& refusal) {
+  if (refusal.conflicts().empty()) return;
+  const v1::Record& latest = *std::ranges::max_element(refusal.conflicts(), {}, &v1::Record::version);
+  // Retries compete only for a key that they write, and that is being written.
+  if (latest.version() <= owner_.clock.estimate_past_timestamp(kHotKeyWriteInterval) ||
+      std::ranges::count(decode_operations(lock_.mutations()), latest.key(), &RecordOperation::key) == 0)
+    return;
+  const Duration max_delay = lock_.lock_timeout_ms() * 1ms / 2;
+  refusal.set_retry_delay_us(
+      owner_.retry_pacer.reserve_retry(latest.key(), max_delay, owner_.node.runtime.get_task_time()) / 1us);
 }
 
 void Attempt::handle_probe(bool stops_waiting) {
@@ -135,6 +161,7 @@ void Attempt::handle_decision(wire::Decision& decision) {
   owner_.clock.observe(decision.timestamp());
   if (decision.is_tentative()) return owner_.locks.mark_ordered(*this);
   stage_ = Stage::kCommitted;
+  owner_.retry_pacer.record_lock_period(owner_.node.runtime.get_task_time() - start_time_);
   if (decision.is_failure()) {
     records_.cancel();
     lock_.clear_mutations();

@@ -48,6 +48,8 @@ class Attempt final : public LockRequest {
   void send_approval() const;
   void send_notice(wire::HolderNotice::Kind kind) const;
   void refuse(wire::Vote vote);
+  void set_retry_delay(wire::Vote& refusal);
+  void end_lock_wait();
   void write_if_ordered();
   void finish();
 
@@ -67,6 +69,9 @@ class Attempt final : public LockRequest {
   bool is_contended_ = false;
   // When it arrived, and later when it voted.
   Time start_time_;
+  // Set while it waits for locks.
+  std::optional<Time> wait_start_time_;
+  Duration lock_wait_{};
   Time query_time_{};
   // The log's tenure when it was last asked.
   Tenure queried_tenure_;

@@ -113,8 +113,31 @@ void CommitCoordinator::start_attempt(TransactionPointer transaction) {
     try_locking(*added);
 }
 
+void CommitCoordinator::delay_attempt(TransactionPointer transaction, Duration delay) {
+  Transaction* added = add_attempt(std::move(transaction), AttemptId{++next_attempt_});
+  if (added == nullptr) return;
+  TWINSTORE_PROBE("coordinator.delay_failure");
+  added->stage = Stage::kDelayed;
+  context_.runtime.schedule(delay, lifetime_.bind([this, id = added->attempt] {
+    if (const auto entry = attempts_.find(id); entry != attempts_.end())
+      start_attempt(end_attempt(*entry->second));
+  }));
+  wire::CommitResult notice;
+  notice.set_is_delayed(true);
+  added->done(std::move(notice));
+}
+
+void CommitCoordinator::send_result(Transaction& transaction, wire::CommitResult result) const {
+  wire::LockTiming& timing = transaction.lock_timing;
+  if (transaction.stage != Stage::kAppended)
+    timing.set_duration_us((context_.runtime.get_task_time() - *transaction.start_time) / 1us);
+  if (timing.wait_us() > 0) *result.mutable_lock_timing() = timing;
+  transaction.done(std::move(result));
+}
+
 CommitCoordinator::Transaction* CommitCoordinator::add_attempt(TransactionPointer transaction, AttemptId id) {
   transaction->attempt = id;
+  transaction->earlier_wait_us = transaction->lock_timing.wait_us();
   if (!transaction->start_time) transaction->start_time = context_.runtime.get_task_time();
   transaction->stage = Stage::kWaitingForSpace;
   transaction->is_wounded = false;
@@ -252,6 +275,8 @@ void CommitCoordinator::handle_vote(wire::Vote& vote) {
   Part* part = transaction.find_part(vote.volume());
   if (part == nullptr || part->tenure) return;
   transaction.lock_timing.set_last_volume(vote.volume());
+  transaction.lock_timing.set_wait_us(
+      std::max(transaction.lock_timing.wait_us(), transaction.earlier_wait_us + vote.lock_wait_us()));
   if (vote.timestamp() == 0) return handle_refusal(end_attempt(transaction), vote);
   clock_.observe(vote.timestamp());
   part->tenure = Tenure{vote.tenure()};
@@ -350,7 +375,7 @@ CommitCoordinator::TransactionPointer CommitCoordinator::end_attempt(Transaction
 
 void CommitCoordinator::retry_attempt(TransactionPointer transaction, const Error& error) {
   if (context_.runtime.now() + kMinimumRetryTime >= transaction->request.deadline)
-    return transaction->done(make_failed_result(error));
+    return send_result(*transaction, make_failed_result(error));
   TWINSTORE_PROBE("coordinator.retry_attempt");
   start_attempt(std::move(transaction));
 }
@@ -359,6 +384,7 @@ void CommitCoordinator::handle_refusal(TransactionPointer transaction, wire::Vot
   if (vote.has_earlier_outcome()) {
     wire::CommitResult result;
     result.set_earlier_outcome(vote.earlier_outcome());
+    // Its other volumes have waited for the earlier send too, which shows no contention.
     return transaction->done(std::move(result));
   }
   if (!vote.restore_error().empty())
@@ -372,7 +398,12 @@ void CommitCoordinator::handle_refusal(TransactionPointer transaction, wire::Vot
     // The check may have failed because an earlier attempt committed. Storing the failure locks the
     // transaction's names, so it finds that outcome, or keeps any other attempt from committing (C6).
     transaction->failure = std::make_unique<wire::Vote>(std::move(vote));
-    return start_attempt(std::move(transaction));
+    const Duration delay = std::min<Duration>(transaction->failure->retry_delay_us() * 1us,
+                                              (transaction->request.deadline - context_.runtime.now()) / 2);
+    if (delay <= 0ns || !transaction->plan->accepts_delay()) return start_attempt(std::move(transaction));
+    // The records will have changed again, so the entry node reads them for the reply.
+    transaction->failure->set_omits_conflict_values(true);
+    return delay_attempt(std::move(transaction), delay);
   }
   if (vote.is_overloaded()) return transaction->done(make_failed_result(make_backlog_error(vote.volume())));
   if (vote.is_lock_timeout()) transaction->locked_volume = vote.volume();
@@ -413,10 +444,10 @@ Result<> CommitCoordinator::check_progress(const Transaction& transaction, Time 
 void CommitCoordinator::tick_transaction(Transaction& transaction, Time now) {
   if (const Result<> progress = check_progress(transaction, now); !progress) {
     TWINSTORE_PROBE("coordinator.abandon_attempt");
-    return end_attempt(transaction)->done(make_failed_result(progress.error()));
+    return send_result(*end_attempt(transaction), make_failed_result(progress.error()));
   }
   if (transaction.stage == Stage::kWaitingForSpace) return void(try_locking(transaction));
-  if (transaction.stage == Stage::kAppended) return;
+  if (transaction.stage != Stage::kLocking) return;
   if (!has_current_owners(transaction)) {
     TWINSTORE_PROBE("coordinator.owner_changed");
     transaction.failure.reset();

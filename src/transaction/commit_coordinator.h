@@ -19,7 +19,8 @@ class CommitCoordinator {
   CommitCoordinator(const NodeContext& context, HybridClock& clock, VolumeId log, Mirror& mirror,
                     CommitLogState& state);
 
-  // `done` runs by the deadline, possibly inline, unless the coordinator is destroyed first.
+  // `done` runs by the deadline, possibly inline, unless the coordinator is destroyed first. It may run
+  // before that with CommitResult.is_delayed.
   void commit(RequestContext request, SharedPlan plan, ResultCallback done);
   // Like commit(). It adopts the attempt that `entry_node` has begun, if that is still safe.
   void commit_as_partner(RequestContext request, NodeId entry_node, wire::ForwardedCommit& forwarded,
@@ -32,7 +33,7 @@ class CommitCoordinator {
   [[nodiscard]] CommitLog& get_log() { return log_; }
 
  private:
-  enum class Stage : uint8_t { kWaitingForSpace, kLocking, kAppended };
+  enum class Stage : uint8_t { kDelayed, kWaitingForSpace, kLocking, kAppended };
 
   struct Part {
     VolumeId volume = 0;
@@ -62,6 +63,8 @@ class CommitCoordinator {
 
     // The rest is about the current attempt.
     AttemptId attempt{};
+    // LockTiming.wait_us at its start.
+    uint32_t earlier_wait_us = 0;
     Stage stage = Stage::kWaitingForSpace;
     // Sorted by volume.
     absl::InlinedVector<Part, 8> parts;
@@ -81,6 +84,10 @@ class CommitCoordinator {
   // Returns null if the transaction is refused.
   Transaction* add_attempt(TransactionPointer transaction, AttemptId id);
   void start_attempt(TransactionPointer transaction);
+  // Starts the attempt after `delay`, during which it holds nothing.
+  void delay_attempt(TransactionPointer transaction, Duration delay);
+  // For a transaction whose record has not committed.
+  void send_result(Transaction& transaction, wire::CommitResult result) const;
   // Returns false if the attempt must wait for space. The Locks of `locked_volumes` have been sent.
   bool try_locking(Transaction& transaction, std::span<const VolumeId> locked_volumes = {});
   // For a vote or a wound of an unknown attempt.
@@ -108,6 +115,7 @@ class CommitCoordinator {
   EarlyAttempts early_attempts_;
   // Reused, so that its buffers are allocated once.
   wire::CommitRecord record_;
+  Lifetime lifetime_;
 };
 
 wire::CommitResult make_failed_result(const Error& error);

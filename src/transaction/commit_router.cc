@@ -20,6 +20,9 @@ void CommitRouter::commit(RequestContext request, const v1::CommitRequest& body,
       make_transaction_plan(context_.map, body, options, clock_.generate_timestamp());
   if (request.trace != nullptr && !body.mutations().empty())
     plan.set_author(encode_author(context_.map, *request.trace));
+  // A commit that only creates records does not compete for them again after a failure.
+  plan.set_accepts_delay(request.trace != nullptr && request.trace->release_admission != nullptr &&
+                         std::ranges::any_of(body.conditions(), &v1::Condition::version));
   PendingCommit commit{.request = request,
                        .plan = std::make_shared<const wire::TransactionPlan>(std::move(plan)),
                        .done = std::move(done)};
@@ -32,6 +35,7 @@ void CommitRouter::record_lock_timing(const PendingCommit& commit, const wire::L
   partner_.record_transaction(*commit.plan, commit.request.priority, timing);
   if (commit.request.trace == nullptr) return;
   commit.request.trace->lock_duration = timing.duration_us() * 1us;
+  commit.request.trace->lock_wait += timing.wait_us() * 1us;
   commit.request.trace->last_voting_volume = timing.last_volume();
 }
 
@@ -170,7 +174,9 @@ void CommitRouter::handle_result(wire::CommitResult& result) {
   if (direct_sender_.try_handle_result(result)) return;
   if (result.kind_case() == wire::CommitResult::KIND_NOT_SET) {
     const auto call = calls_.find(result.call_id());
-    if (call != calls_.end() && call->second.is_probing) forward_commit(call->first, call->second, false);
+    if (call == calls_.end()) return;
+    if (result.is_delayed()) return call->second.request.trace->release_admission();
+    if (call->second.is_probing) forward_commit(call->first, call->second, false);
     return;
   }
   const auto entry = calls_.extract(result.call_id());

@@ -35,6 +35,7 @@ void ForwardedCommitServer::handle_commit(NodeId sender, wire::ForwardedCommit& 
   const RequestContext request{static_cast<WorkClass>(forwarded.priority()),
                                context_.runtime.now() + forwarded.timeout_ms() * 1ms};
   auto finish_call = [this, call](wire::CommitResult result) {
+    if (result.is_delayed()) return send_result(call, std::move(result));
     results_[call] = {true,
                       result.has_failure() ? std::make_unique<const wire::CommitResult>(result) : nullptr};
     expiries_.emplace_back(context_.runtime.get_task_time() + kResultRetention, call);

@@ -10,6 +10,7 @@
 #include "transaction/lock_table.h"
 #include "transaction/overwrite_tracker.h"
 #include "transaction/record_view.h"
+#include "transaction/retry_pacer.h"
 #include "transaction/snapshot/owner_snapshot_set.h"
 #include "transaction/volume_state.h"
 
@@ -51,6 +52,7 @@ struct OwnerContext {
   Mirror& mirror;
   VolumeState& state;
   LockTable locks;
+  RetryPacer retry_pacer;
   RecordView records;
   OwnerSnapshotSet snapshots;
   CommandLog log;

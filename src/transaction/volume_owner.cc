@@ -85,6 +85,7 @@ void VolumeOwner::dispatch_message(NodeId sender, wire::PeerMessage& message) {
 void VolumeOwner::tick() {
   const Time now = context_.node.runtime.now();
   participant_.tick(now);
+  context_.retry_pacer.remove_expired(now);
   direct_committer_.tick(now);
   excluder_.handle_commit();
   if (is_open_) excluder_.propose_change();

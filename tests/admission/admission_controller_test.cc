@@ -30,6 +30,7 @@ struct TestNode {
 // Clients that each send the next request when the previous one has been answered.
 struct ClientGroup {
   WorkClass priority = WorkClass::kBatch;
+  std::string_view office;
   bool is_commit = false;
   size_t operation_count = kOperationCount;
   Duration service_time = kServiceTime;
@@ -80,6 +81,7 @@ class AdmissionTest : public testing::TestWithParam<Duration> {
     const Result<TicketPointer> ticket = second.admission.admit(request);
     refused_counter_count += ticket ? 0 : 1;
     if (!ticket) return false;
+    (*ticket)->charge(1, 0);
     (*ticket)->wait_for_start([=, this](const Result<>& started) {
       if (!started) return static_cast<void>(++refused_counter_count);
       (*ticket)->record_reply(nullptr);
@@ -89,7 +91,7 @@ class AdmissionTest : public testing::TestWithParam<Duration> {
   }
 
   bool queue_counter(std::string_view office, RequestKind kind) {
-    return send_counter({.office = office, .kind = kind},
+    return send_counter({.office = office, .kind = kind, .is_office_named = are_offices_named},
                         [this](const TicketPointer& ticket) { queued_counters.push_back(ticket); });
   }
 
@@ -115,6 +117,7 @@ class AdmissionTest : public testing::TestWithParam<Duration> {
     };
     const Result<TicketPointer> ticket =
         node.admission.admit({.priority = group.priority,
+                              .office = group.office,
                               .kind = group.is_commit ? RequestKind::kCommit : RequestKind::kRead,
                               .deadline = runtime.now() + 10s});
     if (!ticket) return retry(ticket.error());
@@ -165,6 +168,7 @@ class AdmissionTest : public testing::TestWithParam<Duration> {
   bool is_first_silent = false;
   double counter_credit = 0;
   bool uses_queue = false;
+  bool are_offices_named = false;
   RequestKind counter_kind = RequestKind::kRead;
   double capacity_per_second = 0;
   double service_credit = 0;
@@ -309,13 +313,43 @@ TEST_P(AdmissionTest, FloodOfOneNodeRefusesNoLargeCounterRequestOfAnother) {
   EXPECT_GT(refused_counter_count, 0);
 }
 
-// IS7
-TEST_P(AdmissionTest, FloodOfOneNodeIsExpectedToPauseTheBatchWorkOfAnother) {
+TEST_P(AdmissionTest, IS7FloodOfOneNamedOfficePausesNoBatchWork) {
+  are_offices_named = true;
   set_queueing(3000, 1000, 100ms);
   runtime.run_for(5s);
   start_clients(batch, 3);
-  ASSERT_EQ(measure_concurrency(batch, 20s), 0) << "the bug is fixed: require batch work to progress";
-  GTEST_SKIP() << "expected failure: one office's flood of one node pauses batch work everywhere";
+  EXPECT_GT(measure_concurrency(batch, 20s), 0.95 * 3);
+  EXPECT_GT(second.admission.get_counts(WorkClass::kBatch).succeeded_count, 20 * 900);
+}
+
+TEST_P(AdmissionTest, IS7FloodOfOneTokenAmongManyOfficesPausesNoBatchWork) {
+  repeat_task(50ms, [this] {
+    EXPECT_TRUE(queue_counter(fmt::format("office{}", runtime.generate_random() % 8), RequestKind::kRead));
+  });
+  set_queueing(3000, 1000, 100ms);
+  runtime.run_for(5s);
+  start_clients(batch, 3);
+  EXPECT_GT(measure_concurrency(batch, 20s), 0.95 * 3);
+}
+
+TEST_P(AdmissionTest, OfficeHasCounterPriorityAgainAfterItsFlood) {
+  are_offices_named = true;
+  set_queueing(3000, 1000, 100ms);
+  runtime.run_for(5s);
+  set_queueing(500, 1000, 0ms);
+  runtime.run_for(5s);
+  for (int index = 0; index < 20; ++index) queue_counter("large", RequestKind::kRead);
+  EXPECT_EQ(second.admission.get_counts(WorkClass::kBatch).active_count, 0);
+}
+
+TEST_P(AdmissionTest, OfficesTakeTurnsInAFullWindow) {
+  ClientGroup flood{.office = "flooding", .service_time = 400ms};
+  batch.service_time = flood.service_time;
+  start_clients(flood, 1000);
+  start_clients(batch, 2);
+  runtime.run_for(40s);
+  EXPECT_GT(batch.finished_count, 0.9 * flood.finished_count);
+  EXPECT_EQ(batch.refused_count, 0);
 }
 
 TEST_P(AdmissionTest, SlowLargeCounterRequestsRunAloneWithoutAnOverload) {
@@ -574,6 +608,19 @@ TEST_P(AdmissionTest, BusyReplyToACountersSearchPausesBatchWork) {
   EXPECT_EQ(measure_concurrency(batch, 4s), 0);
   runtime.run_for(3s);
   EXPECT_GT(measure_concurrency(batch, 1s), 0.95 * 4);
+}
+
+TEST_P(AdmissionTest, BusyRepliesPauseBatchWorkOnlyIfTwoNamedOfficesGetThem) {
+  start_clients(batch, 4);
+  const Error busy{ErrorCode::kResourceExhausted, "the office's share of the link is in use"};
+  for (const std::string_view office : {"first", "second"}) {
+    repeat_task(100ms, [&, office] {
+      send_counter({.office = office, .is_office_named = true},
+                   [&](const TicketPointer& ticket) { ticket->record_reply(&busy); });
+    });
+    runtime.run_for(2s);
+    EXPECT_NEAR(measure_concurrency(batch, 4s), office == "first" ? 4 : 0, 0.2);
+  }
 }
 
 TEST_P(AdmissionTest, SearchThatMissesAShortTimeoutPausesNothing) {

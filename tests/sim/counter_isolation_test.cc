@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/counter_load.h"
+#include "sim/requests.h"
 
 namespace twinstore::sim {
 namespace {
@@ -94,6 +95,77 @@ TEST(CounterIsolationTest, OverloadedKeyRefusesOnlyItsOwnCommits) {
   EXPECT_EQ(start.lookups.count_failures() + later.lookups.count_failures(), 0);
   scenario.require_valid_history();
   EXPECT_EQ(scenario.get_world().get_violation(), std::nullopt);
+}
+
+// Twenty offices overload one key with most of the cluster's commits. The others are too few to overtake
+// those.
+class OverloadedKeyTest : public testing::Test {
+ protected:
+  static constexpr const char* kHotKey = "south/number";
+
+  void repeat_call(Duration interval, const std::function<void(Client&)>& start_call) {
+    if (world.now() >= end_time_) return;
+    start_call(*world.get_random().choose(clients_));
+    world.schedule(interval, [=, this] { repeat_call(interval, start_call); });
+  }
+
+  void commit(Client& client, v1::CommitRequest request) {
+    request.set_transaction_id(client.generate_transaction_id());
+    client.commit(request, {}, [this](const Result<v1::CommitResponse>& result) {
+      hot_commit_count += result && result->outcome() == v1::OUTCOME_COMMITTED ? 1 : 0;
+      if (!result && result.error().code != ErrorCode::kResourceExhausted) ++hot_timeout_count;
+    });
+  }
+
+  void expect_no_harm_to_others(Duration interval, const std::function<void(Client&)>& start_call) {
+    constexpr Duration kDuration = 6s;
+    for (int index = 0; index < 20; ++index)
+      clients_.push_back(&scenario.get_cluster().add_client(index % 2));
+    end_time_ = world.now() + kDuration;
+    repeat_call(interval, start_call);
+    const CounterLoad::Phase& phase = load.run_phase({.transactions = 60, .batches = 5}, kDuration);
+    world.run_for(10s);
+    EXPECT_EQ(phase.transactions.count_failures(), 0);
+    EXPECT_LT(phase.transactions.compute_percentile(0.95), 50ms);
+    EXPECT_EQ(phase.batches.count_failures(), 0);
+    EXPECT_EQ(hot_timeout_count, 0);
+    EXPECT_EQ(world.get_violation(), std::nullopt);
+  }
+
+  Scenario scenario{{.keyspaces = {{"north", kNorth, 6}, {"south", kSouth, 6}}, .scrub_interval = 24h}};
+  World& world = scenario.get_world();
+  CounterLoad load{scenario, {}};
+  int hot_commit_count = 0;
+  int hot_timeout_count = 0;
+
+ private:
+  std::vector<Client*> clients_;
+  Time end_time_{};
+};
+
+// The key serves about 200 a second.
+TEST_F(OverloadedKeyTest, IS4AddsDelayNoOtherCommit) {
+  expect_no_harm_to_others(2ms, [this](Client& client) {
+    v1::CommitRequest request;
+    add_increment(request, kHotKey, 1, true);
+    commit(client, request);
+  });
+  EXPECT_GT(hot_commit_count, 1100);
+}
+
+TEST_F(OverloadedKeyTest, OT13DelayedRepliesToFailedConditionsDelayNoOtherCommit) {
+  expect_no_harm_to_others(1ms, [this](Client& client) {
+    v1::GetRequest get;
+    get.add_keys(kHotKey);
+    client.get(get, {}, [this, &client](const Result<v1::GetResponse>& response) {
+      ASSERT_TRUE(response);
+      v1::CommitRequest request;
+      add_condition(request, kHotKey, response->records(0).version());
+      add_put(request, kHotKey, "value");
+      commit(client, request);
+    });
+  });
+  EXPECT_GT(hot_commit_count, 500);
 }
 
 }  // namespace

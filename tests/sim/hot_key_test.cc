@@ -31,20 +31,22 @@ class HotKeyTest : public ScenarioTest {
   }
 
   // Replaces kKey on the condition that it has `version`, and after each reply again with the version in
-  // that.
-  void replace_until(RecordingClient& client, Timestamp version, Time end) {
+  // that. Each commit also puts `other_key`.
+  void replace_until(RecordingClient& client, Timestamp version, Time end, const std::string& other_key) {
     World& world = get_scenario().get_world();
     if (world.now() >= end) return void(++finished_client_count);
     const std::string text = fmt::format("replace{}", ++transaction_count_);
     v1::CommitRequest request = make_put(text, kKey, text);
+    add_put(request, other_key, text);
     add_condition(request, kKey, version);
     client.commit(request, {}, [=, this, &client](const Result<v1::CommitResponse>& response) {
       ASSERT_TRUE(response) << response.error().message;
       ++(is_committed(response) ? commit_count : conflict_count);
-      if (!is_committed(response)) return replace_until(client, response->conflicts(0).version(), end);
+      if (!is_committed(response))
+        return replace_until(client, response->conflicts(0).version(), end, other_key);
       // Without a pause, this client would always be first with the new version.
       get_scenario().get_world().schedule(
-          20ms, [=, this, &client] { replace_until(client, response->version(), end); });
+          20ms, [=, this, &client] { replace_until(client, response->version(), end, other_key); });
     });
   }
 
@@ -72,16 +74,33 @@ TEST_F(HotKeyTest, KeyGetsAPartnerAgainOnceItIsNoLongerContended) {
   EXPECT_EQ(*pending_result_count, 6);
 }
 
-// A reply that waited would keep its slot in the counter window, and pass for a backlog.
-TEST_F(HotKeyTest, OT13FailedConditionsOnAHotKeyAreAnsweredAtOnce) {
-  constexpr int kClientCount = 40;
-  const Time end = get_scenario().get_world().now() + 1s;
+TEST_F(HotKeyTest, IS9RetriesOnAHotKeyLeaveTheirOtherKeysUnlocked) {
+  constexpr int kClientCount = 100;
+  World& world = get_scenario().get_world();
+  const Time end = world.now() + 2s;
   for (int index = 0; index < kClientCount; ++index)
-    replace_until(get_scenario().add_client({}, index % 2), 0, end);
+    replace_until(get_scenario().add_client({}, index % 2), 0, end,
+                  fmt::format("south/ledger{}", index % 20));
+  int read_count = 0;
+  for (; world.now() < end; ++read_count)
+    ASSERT_TRUE(get_scenario().get(fmt::format("south/ledger{}", read_count % 20)));
   ASSERT_TRUE(wait_until([&] { return finished_client_count == kClientCount; }));
-  EXPECT_GT(commit_count, 50);
-  EXPECT_GT(conflict_count, commit_count);
-  EXPECT_LT(get_scenario().get_world().now() - end, 60ms);
+  EXPECT_GT(read_count, 460);
+  EXPECT_GT(commit_count, 150);
+  EXPECT_LT(conflict_count, 5 * commit_count);
+}
+
+TEST_F(HotKeyTest, FailuresOnAKeyThatNobodyWritesAreNotDelayed) {
+  for (int count = 0; count < 10; ++count) ASSERT_TRUE(put_text(fmt::format("taken{}", count)));
+  run_for(2s);
+  const Time start = get_scenario().get_world().now();
+  for (int index = 0; index < 8; ++index) {
+    for (const NodeId node : get_cluster().list_nodes())
+      replace_until(get_scenario().add_client({node}), 1, start + 1ns,
+                    fmt::format("south/{}/{}", index, node));
+  }
+  ASSERT_TRUE(wait_until([&] { return finished_client_count == 48; }));
+  EXPECT_LT(get_scenario().get_world().now() - start, 40ms);
 }
 
 // kKey has been written, and its owner receives no further decision until release_decisions().

@@ -1,0 +1,104 @@
+#include "admission/office_shares.h"
+
+#include <algorithm>
+
+#include "admission/work_window.h"
+#include "common/admission_times.h"
+
+namespace twinstore {
+namespace {
+
+// A request weighs its cost, within these bounds.
+constexpr int kMinWeight = 32;
+constexpr int kMaxWeight = WorkWindow::kLargeCost;
+// Two large requests and eight small ones. The counters of one office spread their requests over the nodes.
+constexpr int kMinFloodWeight = 2 * kMaxWeight + 8 * kMinWeight;
+// Fewer requests than that weight allows may be costly, like aggregates. So many suffice while counters wait.
+constexpr int kMinCongestedCount = 8;
+// What a flooding office keeps at counter priority.
+constexpr int kKeptWeight = 4 * kMinWeight;
+// The weight of the latest request in Office::mean_weight.
+constexpr double kSampleWeight = 0.125;
+// A flood ends, and an idle office is forgotten, this long after the last sign of it. It exceeds the retry
+// delay of a refusal.
+constexpr Duration kFloodRetention = 2 * kSlowTimeConstant;
+constexpr Duration kWriterRetention = 60s;
+
+double compute_weight(double cost) { return std::clamp<double>(cost, kMinWeight, kMaxWeight); }
+
+}  // namespace
+
+void OfficeShares::record_writer(size_t office_hash, Time now) {
+  auto* writer = std::ranges::find(writers_, office_hash, &Sighting::office_hash);
+  *(writer != writers_.end() ? writer : std::ranges::min_element(writers_, {}, &Sighting::time)) = {
+      office_hash, now};
+}
+
+bool OfficeShares::has_many_writers(Time now) const {
+  return std::ranges::min(writers_, {}, &Sighting::time).time > now - kWriterRetention;
+}
+
+bool OfficeShares::has_flood_evidence(const Office& office, const Request& request, Time now) const {
+  const bool is_flooding = now < office.flood_end_time;
+  const bool is_congested = is_flooding || congestion_.are_counters_waiting;
+  if (office.weight <= kMinFloodWeight && (!is_congested || office.request_count < kMinCongestedCount))
+    return false;
+  if (office.weight <= capped_total_weight_ - std::min(office.weight, kMinFloodWeight)) return false;
+  // A lone office's backlog may be that of a failover. A refusal proves an overload.
+  return is_flooding || has_many_writers(now) ||
+         (request.is_office_named && congestion_.are_counters_refused);
+}
+
+OfficeShares::Claim OfficeShares::add_claim(const Request& request, Time now) {
+  const size_t office_hash = std::hash<std::string_view>()(request.office);
+  Office& office = offices_[office_hash];
+  office.request_time = now;
+  ++office.claim_count;
+  if (!request.is_lookup) record_writer(office_hash, now);
+  // One agency may send most of a node's requests, and LookupLimiter ranks its small ones.
+  if (request.is_lookup && office.mean_weight < 2 * kMinWeight) return {&office};
+  if (has_flood_evidence(office, request, now)) office.flood_end_time = now + kFloodRetention;
+  const bool is_flooding = now < office.flood_end_time;
+  return {
+      .office = &office,
+      .is_flooding = is_flooding,
+      .is_surplus = is_flooding && office.counter_weight + compute_weight(office.mean_weight) > kKeptWeight};
+}
+
+void OfficeShares::add_request(const Claim& claim, int count) {
+  Office& office = *claim.office;
+  const int weight = count * claim.weight;
+  office.request_count += count;
+  capped_total_weight_ -= std::min(office.weight, kMinFloodWeight);
+  office.weight += weight;
+  capped_total_weight_ += std::min(office.weight, kMinFloodWeight);
+  if (!claim.is_surplus) office.counter_weight += weight;
+}
+
+void OfficeShares::start_request(Claim& claim, double cost) {
+  double& mean_weight = claim.office->mean_weight;
+  claim.weight = static_cast<int>(compute_weight(std::max(cost, mean_weight)));
+  // Large requests may all fail.
+  mean_weight = std::lerp(mean_weight, claim.weight, kSampleWeight);
+  add_request(claim, 1);
+}
+
+void OfficeShares::remove_claim(Claim& claim, std::optional<double> cost) {
+  if (claim.weight > 0) add_request(claim, -1);
+  Office& office = *std::exchange(claim.office, nullptr);
+  --office.claim_count;
+  if (cost) office.mean_weight = std::lerp(office.mean_weight, compute_weight(*cost), kSampleWeight);
+}
+
+void OfficeShares::record_refusal(const Claim& claim, Time now) {
+  if (claim.is_surplus) claim.office->flood_end_time = now + kFloodRetention;
+}
+
+void OfficeShares::adjust(const Congestion& congestion, Time now) {
+  congestion_ = congestion;
+  absl::erase_if(offices_, [now](const auto& entry) {
+    return entry.second.claim_count == 0 && now - entry.second.request_time > kFloodRetention;
+  });
+}
+
+}  // namespace twinstore
