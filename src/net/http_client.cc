@@ -24,6 +24,9 @@ constexpr size_t kMaxDialCountPerOrigin = 4;
 constexpr Duration kMaxOrderedWait = 100ms;
 // A transfer counts as progress in steps of one TLS record.
 constexpr size_t kProgressBytes = size_t{16} << 10;
+// After such a wait for a connection, a hedge may be waiting too, so the start of an upload counts as
+// progress.
+constexpr Duration kMinHedgedWait = 100ms;
 constexpr Duration kUploadCheckInterval = 50ms;
 // A request that has had no response for this long gets TCP keepalive, and a check at each sweep.
 constexpr Duration kLivenessCheckDelay = 500ms;
@@ -205,6 +208,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
     // A relay may acknowledge the whole body at once, so the server reports the progress too.
     const bool is_monitored = request.progress_time && request.body.size() > kProgressBytes;
     if (is_monitored) request.headers.emplace_back(kUploadProgressHeader, "true");
+    if (is_monitored && request_time_ - call_->start_time >= kMinHedgedWait) record_progress();
     std::string head;
     // The stream appends a small body to the head.
     head.reserve(512 + std::min<size_t>(request.body.size(), 4096));
@@ -425,9 +429,13 @@ tl::unexpected<Error> PooledHttpClient::make_busy_error(const Call& call) const 
 void PooledHttpClient::assign_waiting_calls(Origin& origin) {
   while (!origin.waiting_calls.empty() && !origin.idle_connections.empty()) {
     std::shared_ptr<Call> call = origin.take_next_call(loop_.now());
-    if (loop_.now() > call->request.get_max_send_time()) {
-      loop_.post(
-          lifetime_.bind([done = std::move(call->done), error = make_busy_error(*call)] { done(error); }));
+    const bool is_late = loop_.now() > call->request.get_max_send_time();
+    // The attempts of a call share `progress_time`, and a second copy would take half of the link.
+    if (is_late || (call->request.progress_time && *call->request.progress_time > call->start_time)) {
+      const auto error =
+          is_late ? make_busy_error(*call)
+                  : make_error(ErrorCode::kUnavailable, "{}: another attempt is in transit", origin.name);
+      loop_.post(lifetime_.bind([done = std::move(call->done), error] { done(error); }));
       continue;
     }
     Connection* connection = origin.idle_connections.back();

@@ -235,6 +235,15 @@ void HttpServerConnection::handle_body_progress() {
       return write_response(std::move(*refusal), false);
   }
   if (parser_->is_done()) return answer_request(std::move(body), parser_->keep_alive());
+  report_upload_progress();
+}
+
+// On a link that many uploads share, one record takes longer than a client waits before a hedge.
+void HttpServerConnection::handle_partial_record() {
+  if (phase_ == Phase::kBody) report_upload_progress();
+}
+
+void HttpServerConnection::report_upload_progress() {
   if (server_.loop.now() < upload_report_time_ || stream_->get_unsent_bytes() > 0) return;
   upload_report_time_ = server_.loop.now() + kUploadReportInterval;
   stream_->write(kContinueResponse);

@@ -59,12 +59,14 @@ class HttpServerConnection final : public std::enable_shared_from_this<HttpServe
 
   void handle_handshake() override;
   void handle_data(std::string_view data) override;
+  void handle_partial_record() override;
   void handle_drain() override;
   void handle_close(const std::string& reason) override;
 
   void parse_input(std::string_view data);
   void handle_head();
   void handle_body_progress();
+  void report_upload_progress();
   // Keeps the connection if the body has at most `max_skipped_bytes`.
   void refuse_request(HttpResponse response, size_t max_skipped_bytes);
   void skip_body(size_t max_skipped_bytes);

@@ -304,6 +304,7 @@ void TlsStream::read_input() {
   bool is_drained = false;
   while (!is_reading_paused_ && !is_drained) {
     size_t size = 0;
+    const uint64_t previous_received_bytes = received_bytes_;
     clear_openssl_errors();
     while (!is_drained && size + kRecordBytes <= buffer.size()) {
       status = SSL_read(ssl_.get(), buffer.data() + size, buffer.size() - size);
@@ -314,7 +315,11 @@ void TlsStream::read_input() {
     if (status <= 0 && SSL_get_error(ssl_.get(), status) != SSL_ERROR_WANT_READ)
       failure = describe_failure(status);
     if (has_excess_key_updates_) failure = "TLS: too many key updates";
-    if (size > 0) observer_->handle_data({buffer.data(), size});
+    if (size > 0) {
+      observer_->handle_data({buffer.data(), size});
+    } else if (received_bytes_ > previous_received_bytes) {
+      observer_->handle_partial_record();
+    }
     if (!observer_) return;
     if (failure) return fail_stream(*failure);
   }

@@ -34,6 +34,8 @@ class TlsStream final : public std::enable_shared_from_this<TlsStream>, private 
     virtual void handle_handshake() {}
     // `data` is valid only during the call.
     virtual void handle_data(std::string_view data) = 0;
+    // Bytes have arrived that complete no record.
+    virtual void handle_partial_record() {}
     // All output has been passed to the kernel.
     virtual void handle_drain() {}
     // The connection failed or the other end closed it. This is the last call.

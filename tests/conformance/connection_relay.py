@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 
 from packet_filter import drop_incoming_packets
 
-CHUNK_BYTES = 8 << 10
+CHUNK_BYTES = 1400
 
 
 class ConnectionRelay:
@@ -21,11 +21,13 @@ class ConnectionRelay:
         self.urls = [f"https://127.0.0.1:{listener.getsockname()[1]}" for listener in self._listeners]
         # One element for each connection that has sent data. A probe without TLS sends none.
         self.handshakes: list[socket.socket] = []
-        # If set, a client's data is read at once, and forwarded at this rate on each connection.
+        # If set, a client's data is forwarded at this rate on each connection.
         self.upload_bytes_per_second = 0
+        self.buffers_uploads = False
         self.forwarded_sizes: list[int] = []
         self._released = threading.Event()
         for listener in self._listeners:
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8 << 10)
             threading.Thread(target=self._accept_connections, args=(listener,), daemon=True).start()
 
     def __enter__(self) -> Self:
@@ -63,6 +65,8 @@ class ConnectionRelay:
             self.handshakes.append(client)
             released.wait()
             with socket.create_connection(self._node_address) as node:
+                for member in (client, node):
+                    member.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 threading.Thread(target=self._relay_upload, args=(client, node), daemon=True).start()
                 while data := node.recv(CHUNK_BYTES):
                     client.sendall(data)
@@ -78,5 +82,7 @@ class ConnectionRelay:
         with ThreadPoolExecutor(1) as sender:
             with contextlib.suppress(OSError):
                 while data := client.recv(CHUNK_BYTES):
-                    sender.submit(forward_data, data)
+                    forwarding = sender.submit(forward_data, data)
+                    if not self.buffers_uploads:
+                        forwarding.result()
             sender.submit(node.shutdown, socket.SHUT_WR)

@@ -18,6 +18,10 @@ DIAL_TIMEOUT_SECONDS = 5
 GET_COMMAND = {"op": "get", "keys": ["north/absent"]}
 
 
+def release_handshakes_after(relay: ConnectionRelay, delay_seconds: float) -> None:
+    threading.Timer(delay_seconds, relay.release_handshakes, kwargs={"holds_later_ones": False}).start()
+
+
 class ConnectionTest(LabTestCase):
     def run_with_each_client(
         self, scenario: Callable[[ClientDriver, ConnectionRelay], None], timeout_ms: int, try_count: int = 1
@@ -73,7 +77,7 @@ class ConnectionTest(LabTestCase):
     def test_first_call_after_a_firewall_loses_its_state_succeeds(self) -> None:
         def check_first_call(driver: ClientDriver, relay: ConnectionRelay) -> None:
             # The hedges and probes of a call whose handshakes are held leave several idle connections.
-            threading.Timer(2.5, relay.release_handshakes, kwargs={"holds_later_ones": False}).start()
+            release_handshakes_after(relay, 2.5)
             wait_until(lambda: "result" in driver.send_command(GET_COMMAND), "the client has connections")
             time.sleep(0.5)
             relay.drop_existing_connections()
@@ -82,21 +86,33 @@ class ConnectionTest(LabTestCase):
         # The kernel's five retransmissions take over 6 s. A stall of this machine rightly fails a call.
         self.run_with_each_client(check_first_call, timeout_ms=6000, try_count=3)
 
-    def test_slow_upload_that_a_relay_has_buffered_is_sent_once(self) -> None:
-        value = "x" * 450_000
+    def check_single_copy(self, prepare_relay: Callable[[ConnectionRelay], None]) -> None:
+        value = "x" * 120_000
 
         def check_upload(driver: ClientDriver, relay: ConnectionRelay) -> None:
-            relay.release_handshakes(holds_later_ones=False)
-            # Below the 2 Mb/s that a client allows for without the node's reports.
-            relay.upload_bytes_per_second = 150_000
-            driver.send_command(GET_COMMAND)
+            # One upload's share of a slow link. A TLS record takes longer than the delay of a hedge.
+            relay.upload_bytes_per_second = 30_000
             driver.send_command({"op": "transaction"})
             driver.send_command({"op": "put", "key": f"north/{driver.name}", "value": value})
+            prepare_relay(relay)
             self.assertEqual(driver.send_command({"op": "return"}).get("result"), "committed")
-            self.assertLess(sum(relay.forwarded_sizes), 1.15 * len(value))
+            self.assertLess(sum(relay.forwarded_sizes), 1.3 * len(value))
 
         # A stall of this machine rightly causes a hedge.
         self.run_with_each_client(check_upload, timeout_ms=60_000, try_count=10)
+
+    def test_slow_upload_is_sent_once(self) -> None:
+        self.check_single_copy(lambda relay: relay.release_handshakes(holds_later_ones=False))
+
+    def test_slow_upload_that_a_relay_has_buffered_is_sent_once(self) -> None:
+        def prepare_relay(relay: ConnectionRelay) -> None:
+            relay.buffers_uploads = True
+            relay.release_handshakes(holds_later_ones=False)
+
+        self.check_single_copy(prepare_relay)
+
+    def test_upload_whose_hedge_also_waited_for_a_connection_is_sent_once(self) -> None:
+        self.check_single_copy(lambda relay: release_handshakes_after(relay, 0.7))
 
 
 if __name__ == "__main__":

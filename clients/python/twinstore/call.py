@@ -13,7 +13,7 @@ from .errors import TwinstoreError, combine_errors, convert_read_error
 from .node_table import Node, NodeTable
 from .process_local import ProcessLocal
 from .throttle import Throttle, Waker
-from .transport import RECORD_SERVICE_PATH, Reply, Request, Response, Transport, decode_response
+from .transport import MIN_MONITORED_BYTES, RECORD_SERVICE_PATH, Reply, Request, Response, Transport, decode_response
 
 MAX_ATTEMPTS_IN_FLIGHT = 4
 FIRST_PROBE_DELAY_SECONDS = 0.1
@@ -239,9 +239,14 @@ class Call:
 
         def may_send() -> bool:
             with self._shared.lock.get_value():
+                # A transfer may have begun while this attempt waited for its connection.
                 attempt.is_sent = (
-                    self.result is None and self._shared.transport.read_clock() < self._get_last_send_time()
+                    self.result is None
+                    and self._shared.transport.read_clock() < self._get_last_send_time()
+                    and all(other.progress_time <= attempt.start_time for other in self._in_flight)
                 )
+                if attempt.is_sent and len(self._in_flight) > 1 and len(request.body) >= MIN_MONITORED_BYTES:
+                    record_progress()
                 return attempt.is_sent
 
         def record_progress() -> None:

@@ -14,15 +14,13 @@ from .dialer import DIALER, Host
 from .origin import Origin
 from .process_local import ProcessLocal
 from .tls_socket import TlsSocket, create_context, start_tls
-from .transport import Request, Response
+from .transport import MIN_MONITORED_BYTES, Request, Response
 from .worker_pool import WORKER_POOL
 
 MAX_IDLE_CONNECTIONS_PER_NODE = 16
 DIAL_TIMEOUT_SECONDS = 5
 # A shorter timeout is no evidence of a dead connection.
 MIN_SILENCE_SECONDS = 0.1
-# A smaller body is one TLS record, which arrives as a whole.
-MIN_MONITORED_BYTES = 16 << 10
 # A fork often follows the constructor, and getaddrinfo() takes locks of the C library when it starts.
 PREFETCH_TIMEOUT_SECONDS = 0.25
 

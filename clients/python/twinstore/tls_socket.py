@@ -1,10 +1,13 @@
 """TLS sockets with one deadline for all operations, whose calls of OpenSSL never overlap a fork."""
 
 import contextlib
+import fcntl
 import os
 import select
 import socket
 import ssl
+import sys
+import termios
 import threading
 import time
 from collections.abc import Callable, Iterable
@@ -19,6 +22,7 @@ Result = TypeVar("Result")
 
 # The kernel takes more output only as the network does, so an upload's progress is visible.
 MAX_UNSENT_BYTES = 32 << 10
+REPORT_CHECK_SECONDS = 0.05
 # The kernel ends a connection whose output stays unacknowledged this long, even if the call's timeout is longer.
 ACKNOWLEDGEMENT_TIMEOUT_MS = 10_000
 
@@ -106,10 +110,24 @@ class TlsSocket(ssl.SSLSocket):
                 events = select.POLLIN
             except ssl.SSLWantWriteError:
                 events = select.POLLOUT
-            if time.monotonic() >= self.deadline or not wait_for_sockets([self], events, self.deadline):
-                raise TimeoutError("timed out")
             if events == select.POLLOUT:
+                self._wait_until_writable()
+            elif time.monotonic() >= self.deadline or not wait_for_sockets([self], events, self.deadline):
+                raise TimeoutError("timed out")
+
+    def _wait_until_writable(self) -> None:
+        """The node's reports of an upload's progress stay unread until its end, so their arrival counts."""
+        unread_bytes = self._count_unread_bytes()
+        while (now := time.monotonic()) < self.deadline:
+            if wait_for_sockets([self], select.POLLOUT, min(now + REPORT_CHECK_SECONDS, self.deadline)):
+                return self.on_progress()
+            previous_bytes, unread_bytes = unread_bytes, self._count_unread_bytes()
+            if unread_bytes > previous_bytes:
                 self.on_progress()
+        raise TimeoutError("timed out")
+
+    def _count_unread_bytes(self) -> int:
+        return int.from_bytes(fcntl.ioctl(self, termios.FIONREAD, bytes(4)), sys.byteorder)
 
 
 def create_context(ca_file: str, crl_file: str) -> ssl.SSLContext:

@@ -8,6 +8,8 @@ from typing import Any, Protocol
 from .errors import AMBIGUOUS_CODES, TwinstoreError
 
 RECORD_SERVICE_PATH = "/twinstore.v1.RecordService/"
+# A smaller body is one TLS record, which arrives as a whole.
+MIN_MONITORED_BYTES = 16 << 10
 
 
 @dataclass(frozen=True)

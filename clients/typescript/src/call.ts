@@ -248,10 +248,16 @@ export class Call {
       body,
       deadline: this.deadline,
       onResult: (result) => this.handleResult(attempt, result),
-      maySend: () => (attempt.isSent = !this.result && this.shared.transport.readClock() < this.getLastSendTime()),
+      maySend: () => (attempt.isSent = this.maySend(attempt)),
       onProgress: (time) => (attempt.progressTime = time),
     });
     return now + FIRST_PROBE_DELAY_MS;
+  }
+
+  private maySend({ startTime }: Attempt): boolean {
+    if (this.result || this.shared.transport.readClock() >= this.getLastSendTime()) return false;
+    // A transfer may have begun while this attempt waited for its connection.
+    return this.inFlight.every(({ progressTime }) => progressTime <= startTime);
   }
 
   private handleResult(attempt: Attempt, result: Response | Error): void {

@@ -98,10 +98,11 @@ export class HttpsTransport implements Transport {
       headers: { ...headers, connection: "keep-alive", "connect-timeout-ms": timeoutMs },
       createConnection: () => socket,
     });
-    if (body && body.length >= MIN_MONITORED_BYTES) {
+    const isMonitored = body && body.length >= MIN_MONITORED_BYTES;
+    if (isMonitored) {
       const assumedEndTime = startTime + Math.min(body.length / UPLOAD_BYTES_PER_MS, MAX_UPLOAD_FRACTION * timeoutMs - MIN_HEDGE_DELAY_MS);
       onProgress?.(assumedEndTime);
-      exchange.setHeader("twinstore-upload-progress", "true");
+      exchange.setHeader("twinstore-upload-progress", "true").setHeader("content-length", body.length);
       exchange.on("continue", () => onProgress?.(Math.max(assumedEndTime, this.readClock())));
     }
     let hasResponse = false;
@@ -119,6 +120,9 @@ export class HttpsTransport implements Transport {
       // A firewall that has lost its state drops the packets of idle connections too, and TCP keepalive needs 11 s to detect that.
       else if (!hasResponse && this.readClock() - startTime >= MIN_SILENCE_MS) this.pool.closeConnectionsIdleSince(startTime);
     });
-    return exchange.end(body);
+    if (!isMonitored) return exchange.end(body);
+    // The node starts its reports once it has the head, which therefore gets its own TLS record.
+    exchange.write("", () => exchange.end(body));
+    return exchange;
   }
 }

@@ -53,8 +53,11 @@ final class Call {
     public boolean maySend() {
       synchronized (shared) {
         boolean isInTime = !isFinished() && shared.transport.readClock() < getLastSendTime();
-        isSent |= isInTime;
-        return isInTime;
+        // A transfer may have begun while this attempt waited for its connection.
+        isSent = isInTime && inFlight.stream().allMatch(other -> other.progressTime <= sendTime);
+        if (isSent && request.body().length >= Transport.MIN_MONITORED_BYTES)
+          recordProgress(shared.transport.readClock());
+        return isSent;
       }
     }
 

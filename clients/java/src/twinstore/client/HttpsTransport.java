@@ -5,8 +5,8 @@ import java.lang.ref.Cleaner;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
@@ -18,8 +18,6 @@ import javax.net.ssl.SSLContext;
  * starts a handshake for every request that finds no idle connection, and discards it with that request.
  */
 final class HttpsTransport implements Transport {
-  /** A smaller body is one TLS record. */
-  private static final int MIN_MONITORED_BYTES = 16 << 10;
   /**
    * A proxy may drop the node's reports of an upload's progress. So it is also assumed to run at 2 Mb/s, until a hedge
    * at this part of the timeout.
@@ -142,24 +140,23 @@ final class HttpsTransport implements Transport {
     boolean isMonitored = body.length >= MIN_MONITORED_BYTES;
     if (isMonitored) appendHeader(head, "twinstore-upload-progress", "true");
     byte[] headBytes = head.append("\r\n").toString().getBytes(StandardCharsets.ISO_8859_1);
-    byte[] message = Arrays.copyOf(headBytes, headBytes.length + body.length);
-    System.arraycopy(body, 0, message, headBytes.length, body.length);
     double maxUploadMs = MAX_UPLOAD_FRACTION * timeoutMs - Call.MIN_HEDGE_DELAY_MS;
     double assumedEndTime = readClock() + (isMonitored ? Math.min(body.length / UPLOAD_BYTES_PER_MS, maxUploadMs) : 0);
     var isUploaded = new AtomicBoolean(!isMonitored);
     if (isMonitored) {
       listener.recordProgress(assumedEndTime);
-      // This thread reads the node's reports meanwhile.
+      // The node starts its reports once it has the head's TLS record. This thread reads them during the upload.
+      connection.write(headBytes);
       Workers.startTask(() -> {
         try {
-          connection.write(message);
+          connection.write(body);
           isUploaded.set(true);
         } catch (IOException error) {
           // The reader gets the same error, or an early response.
         }
       });
     } else {
-      connection.write(message);
+      connection.write(ByteBuffer.allocate(headBytes.length + body.length).put(headBytes).put(body).array());
     }
     var reader = new HttpResponseReader(
         connection.getInput(), () -> listener.recordProgress(Math.max(assumedEndTime, readClock())));

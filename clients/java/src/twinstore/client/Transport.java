@@ -8,6 +8,8 @@ import java.util.Map;
  */
 interface Transport {
   String RECORD_SERVICE_PATH = "/twinstore.v1.RecordService/";
+  /** A smaller body is one TLS record. */
+  int MIN_MONITORED_BYTES = 16 << 10;
 
   /** {@code body} is null for a GET. */
   record Request(String url, String path, Map<String, String> headers, byte[] body, double deadline) {}
