@@ -14,6 +14,8 @@ Model-written. Found by a model-written tester; 0.3.0 has the same code.
 
 **Test.** "requests share the dials and the connections of a node".
 
+**Result.** The tester's script committed all of about 4,800 transactions in three of three runs, against 0 of 1,839 before.
+
 **The other clients.** Python and Java had no bound on dials either, and now have [the same pool](../decisions/client-connection-pools.md), which has the measurements.
 
 **Conformance.** `test_calls_share_a_few_dials` and `test_dial_outlasts_its_call_and_serves_a_later_one` count handshakes at a relay. Each fails for the former Python, TypeScript and Java clients, and passes for C++.

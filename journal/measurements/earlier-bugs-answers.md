@@ -20,7 +20,7 @@ Model-written. "Script" means one that failed on the programs of 79dd4b22 and pa
 | C26 | [Fixed](../bugs/bug-C26-partial-line.md) for lines that a pipe can hold; impossible beyond | `test_one_signal_ends_changes_whose_consumer_has_stopped` |
 | C15 | Impossible in this library, by reasoning. The child inherits a lock of OpenSSL whose holder is another library's thread, and does not exist there. OpenSSL has no call that resets it, and the client cannot make that thread take its fork lock. | None |
 | CH3, the command's own access | [Fixed](../bugs/bug-CH3-one-node-stalls-backup-or-restore.md) | `test_backup_commands_leave_a_hung_directory` |
-| U10 | [Fixed](../bugs/bug-U10-hedges-saturate-office-link.md) for one slow upload of any client. Open for a link that many uploads share. | `test_slow_upload_that_a_relay_has_buffered_is_sent_once` |
+| U10 | [Fixed](../bugs/bug-U10-hedges-saturate-office-link.md) for uploads of 16 KiB or more, in all clients. Open for smaller ones on a saturated link. | `test_slow_upload_that_a_relay_has_buffered_is_sent_once` |
 | C56 | [Fixed](../bugs/bug-C56-cpp-client-keeps-dead-connections.md) | `test_first_call_after_a_firewall_loses_its_state_succeeds` |
 
 ## Leads

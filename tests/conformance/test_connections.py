@@ -86,12 +86,14 @@ class ConnectionTest(LabTestCase):
         # The kernel's five retransmissions take over 6 s. A stall of this machine rightly fails a call.
         self.run_with_each_client(check_first_call, timeout_ms=6000, try_count=3)
 
-    def check_single_copy(self, prepare_relay: Callable[[ConnectionRelay], None]) -> None:
-        value = "x" * 120_000
+    def check_single_copy(
+        self, prepare_relay: Callable[[ConnectionRelay], None], value_bytes: int = 120_000, try_count: int = 10
+    ) -> None:
+        value = "x" * value_bytes
 
         def check_upload(driver: ClientDriver, relay: ConnectionRelay) -> None:
             # One upload's share of a slow link. A TLS record takes longer than the delay of a hedge.
-            relay.upload_bytes_per_second = 30_000
+            relay.upload_bytes_per_second = value_bytes // 4
             driver.send_command({"op": "transaction"})
             driver.send_command({"op": "put", "key": f"north/{driver.name}", "value": value})
             prepare_relay(relay)
@@ -99,7 +101,7 @@ class ConnectionTest(LabTestCase):
             self.assertLess(sum(relay.forwarded_sizes), 1.3 * len(value))
 
         # A stall of this machine rightly causes a hedge.
-        self.run_with_each_client(check_upload, timeout_ms=60_000, try_count=10)
+        self.run_with_each_client(check_upload, timeout_ms=60_000, try_count=try_count)
 
     def test_slow_upload_is_sent_once(self) -> None:
         self.check_single_copy(lambda relay: relay.release_handshakes(holds_later_ones=False))
@@ -113,6 +115,11 @@ class ConnectionTest(LabTestCase):
 
     def test_upload_whose_hedge_also_waited_for_a_connection_is_sent_once(self) -> None:
         self.check_single_copy(lambda relay: release_handshakes_after(relay, 0.7))
+
+    # Known issue U10: the progress of a body under 16 KiB is not monitored.
+    @unittest.expectedFailure
+    def test_small_upload_on_a_saturated_link_is_sent_once(self) -> None:
+        self.check_single_copy(lambda relay: relay.release_handshakes(holds_later_ones=False), 15_000, try_count=1)
 
 
 if __name__ == "__main__":
