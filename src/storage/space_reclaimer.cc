@@ -170,21 +170,30 @@ Result<> SpaceReclaimer::free_value_garbage(CellSpace space, const FileGarbage& 
 // A fork that links the file meanwhile starts with the rows of its source, which has released these holes.
 Result<> SpaceReclaimer::punch_released_holes(ValueFileNumber number) {
   const ValueCatalog& values = database_.get_values();
-  const std::vector<CellSpace> spaces = values.list_file_spaces(number);
+  // After a copy of the disk without hard links, each space has its own file of that number.
+  std::map<uint64_t, std::vector<CellSpace>> inode_spaces;
+  std::map<uint64_t, uint64_t> link_counts;
+  for (const CellSpace space : values.list_file_spaces(number)) {
+    const Result<FileSize> size = measure_value_file(values.get_directory(), space, number);
+    TWINSTORE_TRY_IO(size);
+    // The space may be about to link any of these files.
+    if (size->link_count == 0) return {};
+    inode_spaces[size->inode].push_back(space);
+    link_counts[size->inode] = std::max(link_counts[size->inode], size->link_count);
+  }
   auto& released = released_holes_.at(number);
-  std::vector<ByteRange> holes;
-  for (size_t index = 0; index < spaces.size(); ++index)
-    holes = index == 0 ? released[spaces[0]] : intersect_ranges(holes, released[spaces[index]]);
-  if (spaces.empty()) released_holes_.erase(number);
-  if (holes.empty()) return {};
-  Disk& disk = values.get_directory().disk;
-  const std::string path = values.get_directory().get_file_path(spaces[0], number);
-  const Result<FileSize> size = measure_value_file(values.get_directory(), spaces[0], number);
-  TWINSTORE_TRY_IO(size);
-  // A link that no space has, as in the quarantine, may need any byte.
-  if (size->link_count == 0 || size->link_count > spaces.size()) return {};
-  if (spaces.size() == 1) released_holes_.erase(number);
-  return disk.punch_holes(path, holes);
+  bool is_shared = false;
+  for (const auto& [inode, spaces] : inode_spaces) {
+    is_shared |= link_counts[inode] > 1;
+    std::vector<ByteRange> holes = released[spaces[0]];
+    for (const CellSpace space : spaces) holes = intersect_ranges(holes, released[space]);
+    // A link that no space has, as in the quarantine, may need any byte.
+    if (holes.empty() || link_counts[inode] > spaces.size()) continue;
+    const ValueDirectory& directory = values.get_directory();
+    TWINSTORE_TRY_IO(directory.disk.punch_holes(directory.get_file_path(spaces[0], number), holes));
+  }
+  if (!is_shared) released_holes_.erase(number);
+  return {};
 }
 
 }  // namespace twinstore

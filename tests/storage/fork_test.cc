@@ -103,6 +103,22 @@ TEST_F(ForkTest, EachVolumeOutlastsTheOther) {
   EXPECT_TRUE(scan_cells({.space = kGrandchild}) == cells_);
 }
 
+TEST_F(ForkTest, ValuesAreFreedAfterTheDiskWasCopiedWithoutHardLinks) {
+  fork_cells();
+  stop_process();
+  for (const auto& path : find_files(get_disk_path("cells/values"), ".values")) {
+    std::filesystem::copy_file(path, root_.get_path() / "copy");
+    std::filesystem::rename(root_.get_path() / "copy", path);
+  }
+  restart_process();
+  ASSERT_GE(measure_file_bytes(".values"), 2 * kAllPhotoBytes);
+  const CellMap parent = delete_photos(kParent, cells_, [](int index) { return index % 2 == 0; });
+  const CellMap child = delete_photos(kChild, cells_, [](int index) { return index % 2 == 1; });
+  wait_until([&] { return measure_file_bytes(".values") < kAllPhotoBytes * 11 / 10; });
+  EXPECT_TRUE(scan_cells({.space = kParent}) == parent);
+  EXPECT_TRUE(scan_cells({.space = kChild}) == child);
+}
+
 TEST_F(ForkTest, ValueIsFreedOnceNeitherVolumeHasIt) {
   fork_cells();
   const auto wait_for_photo_bytes = [&](uint64_t bytes) {

@@ -3,6 +3,7 @@
 // selects other operations.
 
 #include <random>
+#include <ranges>
 
 #include "storage/cell_chunk.h"
 #include "storage/log_format.h"
@@ -204,6 +205,23 @@ class VolumeModelTest : public StoreFixture, public testing::WithParamInterface<
     apply_entries(volume);
     flush_cells(volume);
     run_loop_for(kIdleDuration);
+  }
+
+  // The busiest volume gets the newest value file, while the log keeps the older ones of the other volumes.
+  void log_values_across_clock_steps() {
+    runtime_.step_wall_clock(48h);
+    for (auto& [id, volume] : volumes_ | std::views::reverse) {
+      // It ends the volume's current file.
+      const auto size = static_cast<uint32_t>(options_.log_retention_bytes);
+      for (const uint32_t value_size : {size, static_cast<uint32_t>(kMinLargeValueBytes)}) {
+        Command command{
+            .kind = Command::Kind::kStaging, .key = "large", .seed = ++last_seed_, .size = value_size};
+        log_command(volume, command);
+        command.kind = Command::Kind::kCommit;
+        log_command(volume, command);
+      }
+      runtime_.step_wall_clock(-48h);
+    }
   }
 
   // One small entry for each sync pads the segments, so the log rewrites and merges them.
@@ -484,7 +502,9 @@ class VolumeModelTest : public StoreFixture, public testing::WithParamInterface<
     damage_.reset();
     for (auto& [id, volume] : volumes_) volume.is_exposed = false;
     for (uint64_t count = draw_below(50); count > 0 && !HasFailure(); --count) run_random_operation();
-    if (!volumes_.empty() && draw_below(3) != 0) exceed_retention(volumes_.begin()->second);
+    if (volumes_.empty() || draw_below(4) == 0) return;
+    if (draw_below(4) != 0) log_values_across_clock_steps();
+    exceed_retention(volumes_.begin()->second);
   }
 
   void restart_with_faults(bool damages_file) {
