@@ -18,7 +18,8 @@ It therefore moves from the owner to the copy, and outlasts the tenure. Balance 
 A copy that has moved away is deleted only once its snapshots have expired, unless its disk is 70% full. An abandoned first page therefore delays that deletion by up to 65 s.
 A verdict of a scrub, a salvage and a replaced base drop the snapshots. One that was opened with one failure domain left still ends with its owner, since it may show commits that a salvage discards.
 
-**Limit.** A node that started after the move does not know the former owner. A page through it continues on a new snapshot, or is aborted.
+A model-written tester found two gaps in the first version. A suspended node's disks are down in the map, so it was not asked. And a node that had restarted since the move did not know the former owner.
+Such a node now asks all nodes, for tokens from before its first map and volumes whose configuration has changed since. `MovedOwnerScanTest` covers both.
 
 ## Memory
 

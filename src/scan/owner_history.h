@@ -18,7 +18,8 @@ class OwnerHistory {
   // Call with each update, once the map has applied it.
   void apply_update(const wire::MapUpdate& update);
   // The nodes that may have an owner snapshot that began to open at map `revision`: that of the owner, and
-  // those of the later former owners that still work. Each is listed once.
+  // those of the later former owners that still work. Each is listed once. If this process may have missed an
+  // owner, they are all reachable nodes.
   [[nodiscard]] NodeList list_snapshot_nodes(VolumeId volume, Revision revision) const;
 
  private:
@@ -30,6 +31,8 @@ class OwnerHistory {
   };
 
   const NodeContext& context_;
+  // No owner since this revision is missing.
+  Revision first_revision_ = 0;
   // Oldest first, with each disk at most once.
   absl::flat_hash_map<VolumeId, std::vector<Owner>> owners_;
 };

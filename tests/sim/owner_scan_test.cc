@@ -117,6 +117,43 @@ TEST_P(OwnerScanTest, FailoverAbortsOnlyAScanWhoseEarlierPagesHaveChanged) {
   EXPECT_THAT(read_texts(unchanged_token), ElementsAre("old", "old"));
 }
 
+// A suspension needs a second copy in each site.
+using MovedOwnerScanTest = ScenarioTest;
+
+TEST_F(MovedOwnerScanTest, SuspendedOwnerServesItsSnapshotAlsoThroughARestartedNode) {
+  start_cluster({.copies_per_site = 2, .scrub_interval = 2400h});
+  for (const char* key : {"north/a", "north/b"}) ASSERT_TRUE(put_text("old", key));
+  const DiskId owner = get_owner();
+  const NodeId gateway = get_south_member();
+  Client& client = get_cluster().add_client(kSouth, {gateway}, {.route_to_owners = false});
+  v1::ScanRequest request;
+  request.set_prefix("north/");
+  request.set_limit(1);
+  const auto read_page = [&] {
+    return get_scenario().wait_for_call<v1::ScanResponse>([&](auto done) { client.scan(request, {}, done); });
+  };
+  request.set_page_token(read_page().value().next_page_token());
+  for (const char* key : {"north/a", "north/b"}) ASSERT_TRUE(put_text("new", key));
+  const auto set_suspended = [&](bool is_suspended) {
+    v1::SetSuspendedRequest suspension;
+    suspension.set_node(get_cluster().get_map().get_node(owner).name());
+    suspension.set_is_suspended(is_suspended);
+    ASSERT_TRUE(get_scenario().wait_for_call<v1::ChangeResponse>(
+        [&](auto done) { client.call_admin<v1::ChangeResponse>("SetSuspended", suspension, {}, done); }));
+  };
+  set_suspended(true);
+  ASSERT_TRUE(
+      wait_until([&] { return get_cluster().get_map().get_disk(owner).state() != wire::DISK_STATE_UP; }));
+  for (const bool is_restarted : {false, true}) {
+    if (is_restarted) restart({gateway});
+    run_for(5s);
+    const Result<v1::ScanResponse> page = read_page();
+    ASSERT_TRUE(page) << is_restarted << ": " << page.error().message;
+    EXPECT_EQ(page->records(0).value().text(), "old");
+  }
+  set_suspended(false);
+}
+
 TEST_P(OwnerScanTest, TokenExpiresAMinuteAfterItsPage) {
   const std::string page_token = read_first_page();
   run_for(70s);
