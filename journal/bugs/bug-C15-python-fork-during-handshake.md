@@ -13,4 +13,4 @@ Model-written. Found by a model that tested the clients.
 **Cost.** The single lock caused C54, whose fix replaced it. Other libraries' use of OpenSSL, and forks outside Python, are not covered.
 
 **No fix in this library for the remainder.** A program without Twinstore, whose threads create TLS contexts while it forks, hung in 1 of 300 children at their first `ClientHello` (OpenSSL 3.0.19). The lock belongs to the process's one `libcrypto`, which the `ssl` module must use.
-The client cannot make a foreign thread take its fork lock, and the child can neither release the lock nor initialize OpenSSL again. Calls of an inherited client fail at their timeout, because the handshake runs on a worker. `tests/known_issues/python_fork_inside_foreign_openssl.py` shows it.
+The client cannot make a foreign thread take its fork lock, and the child can neither release the lock nor initialize OpenSSL again. Calls of an inherited client fail at their timeout, because the handshake runs on a worker. `tests/known_issues/python_fork_inside_foreign_openssl.py` shows it: child 269 failed, and none of 2,115 without the other threads.

@@ -35,6 +35,7 @@ Tests: `test_slow_upload_is_sent_once`, `test_upload_whose_hedge_also_waited_for
 Cost: one more write for a body of 16 KiB or more in TypeScript. The node of a withdrawn attempt becomes suspect, like that of an overtaken one.
 
 **Open.** A body under 16 KiB is not monitored: 100 uploads of 10 KB on that link were sent 1.9 to 2.0 times, and took 7 to 8 s instead of 4 (`test_small_upload_on_a_saturated_link_is_sent_once`, expected to fail). Monitoring them would delay the failover of ordinary commits, and a share of under one packet in 300 ms looks like a dead connection in any case.
+A proxy that ends TLS forwards only whole records. Through the HAProxy example at 60 KB/s, where a record takes 270 ms, Python sent 1.55 copies and the others 1.01; at full speed all sent one.
 
 **Rejected without a trial.** Without the hedge, a large upload could not leave a silent node. A probe of `/healthz` cannot tell a slow upload from a live node that is cut off from the others.
 

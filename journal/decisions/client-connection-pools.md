@@ -29,7 +29,17 @@ Open-loop transactions of one get and one put, in one process with up to 1,000 t
 
 | Client | Before | After |
 |---|---|---|
-| Python, 200 tx/s | 20 to 51% still failed in each 4 s from 8 to 32 s after the pause began | None failed from 12 s on |
-| Java, 400 tx/s | 1,690 failed or got no thread, within 8 s | 528, within 8 s |
+| Python, 200 tx/s | 20 to 51% still failed in each 4 s from 8 to 32 s after the pause began | None failed from 12 s on, and in a second run from 16 s on |
+| Java, 400 tx/s | 1,690 failed or got no thread, within 8 s | 528 and 1,301, within 8 s |
 
-One run each.
+One run before, and two after. Java recovered by itself before too, so its gain is within the noise. Python recovers slowly, probably because its 1,600 threads share the GIL: a request that waits for a connection still has a thread.
+
+The healthy path and a single failover, with the former and the new library alternating on one lab, three runs each:
+
+| Client | CPU for a get, us: before | After | A get through a paused home site, ms: before | After |
+|---|---|---|---|---|
+| Python | 1,020 to 1,040 | 1,010 to 1,120 | 274 to 278 | 273 to 278 |
+| TypeScript | 830 to 1,340 | 640 to 970 | 276 to 277 | 275 to 314 |
+| Java | 950 to 1,200 | 450 to 530 | 279 to 289 | 280 to 294 |
+
+A new TypeScript client committed bursts of 500 and 1,000 transactions without a failure. Of 2,000, 30% timed out in the first burst, and none in the next two.

@@ -14,11 +14,11 @@ CHUNK_BYTES = 1400
 
 
 class ConnectionRelay:
-    def __init__(self, node_url: str) -> None:
+    def __init__(self, node_url: str, host: str) -> None:
         self._node_address = ("127.0.0.1", urlsplit(node_url).port)
         # Two URLs, so that a client can hedge.
-        self._listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(2)]
-        self.urls = [f"https://127.0.0.1:{listener.getsockname()[1]}" for listener in self._listeners]
+        self._listeners = [socket.create_server((host, 0)) for _ in range(2)]
+        self.urls = [f"https://{host}:{listener.getsockname()[1]}" for listener in self._listeners]
         # One element for each connection that has sent data. A probe without TLS sends none.
         self.handshakes: list[socket.socket] = []
         # If set, a client's data is forwarded at this rate on each connection.

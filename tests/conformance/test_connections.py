@@ -24,13 +24,17 @@ def release_handshakes_after(relay: ConnectionRelay, delay_seconds: float) -> No
 
 class ConnectionTest(LabTestCase):
     def run_with_each_client(
-        self, scenario: Callable[[ClientDriver, ConnectionRelay], None], timeout_ms: int, try_count: int = 1
+        self,
+        scenario: Callable[[ClientDriver, ConnectionRelay], None],
+        timeout_ms: int,
+        try_count: int = 1,
+        host: str = "127.0.0.1",
     ) -> None:
         """`scenario` must pass once in `try_count` tries, each with a new client."""
         config = json.loads(self.config_path.read_text())
 
         def run_scenario(name: str) -> None:
-            with ClientDriver(name, "lab") as driver, ConnectionRelay(config["sites"]["north"][0]) as relay:
+            with ClientDriver(name, "lab") as driver, ConnectionRelay(config["sites"]["north"][0], host) as relay:
                 # The routes have no such sites, so the client learns no other URL.
                 sites = {"first": relay.urls[:1], "second": relay.urls[1:]}
                 config_path = self.lab_directory / f"relayed-{name}.json"
@@ -73,6 +77,15 @@ class ConnectionTest(LabTestCase):
             wait_until(try_get, "a call has used the connection that an earlier one dialled", timeout_s=60)
 
         self.run_with_each_client(check_reuse, timeout_ms=1000)
+
+    def test_certificate_of_another_host_is_refused(self) -> None:
+        def check_refusal(driver: ClientDriver, relay: ConnectionRelay) -> None:
+            relay.release_handshakes(holds_later_ones=False)
+            reply = driver.send_command(GET_COMMAND)
+            self.assertEqual(reply.get("error"), "unavailable")
+            self.assertRegex(reply["message"], "certificate|alternative name")
+
+        self.run_with_each_client(check_refusal, timeout_ms=5000, try_count=3, host="127.0.0.2")
 
     def test_first_call_after_a_firewall_loses_its_state_succeeds(self) -> None:
         def check_first_call(driver: ClientDriver, relay: ConnectionRelay) -> None:
