@@ -12,6 +12,7 @@ Model-written.
 | Cost | A hung node delays a command by one or two timeouts. `import` has at most 32 MiB in flight, where it had 64 rows of any size. A node stops a task after 12 s without a poll instead of 15 s. |
 | Limits | A commit that was sent before the stop may still be applied; it writes only the backup's state, and the owners refuse it once the restore has ended. A thread that is blocked in the kernel keeps one of the node's 8 slots until the mount answers. |
 | The command's own access | A hung directory stopped the command for good; S3 already had a timeout of 30 s without a byte. Each call to a directory now runs on its own thread, and fails after `--store-timeout`, 120 s by default, or a listing after ten times that. The option exists because a slow store must stay usable. It costs a thread per call, and a copy of each written object. A backup of format 2 or 3 is only probed once. |
+| Its regression | A model-written tester hung `fsync`. The follower retried its segment, lost against its own timed-out write, and exited as if another process were writing. Every call now fails while such a write runs (`NoCallPassesAWriteThatHasTimedOut`). |
 | Tests | `tests/net/restore_task_test.cc`; `tests/api/test_task_faults.py`, with seeded hangs, cuts and kills; `ReadOfAHungDirectoryTimesOut` and `test_backup_commands_leave_a_hung_directory`. |
 
 ## Related leads

@@ -61,7 +61,7 @@ std::unique_ptr<ObjectStore> open_directory_store(const std::string& path);
 // variables.
 Result<std::unique_ptr<ObjectStore>> open_s3_store(const std::string& location);
 // A call of the result fails with kUnavailable if `store` has not answered within `timeout`, or a listing
-// within ten times that. It may still take effect afterwards.
+// within ten times that. Such a write may still take effect, and every call fails until it has ended.
 std::unique_ptr<ObjectStore> add_store_timeout(std::unique_ptr<ObjectStore> store, Duration timeout);
 
 }  // namespace twinstore

@@ -12,11 +12,18 @@ constexpr int kMaxThreadCount = 1024;
 // A listing may have a million names.
 constexpr int kListingTimeoutFactor = 10;
 
+// Shared by a store and its pinned stores.
+struct CallCounts {
+  std::atomic<int> thread_count = 0;
+  // The writes that have timed out and still run. Every call fails meanwhile, because its caller could plan a
+  // write from a state that one of them then changes.
+  std::atomic<int> late_write_count = 0;
+};
+
 class TimedObjectStore final : public ObjectStore {
  public:
-  TimedObjectStore(std::shared_ptr<ObjectStore> store, Duration timeout,
-                   std::shared_ptr<std::atomic<int>> thread_count)
-      : store_(std::move(store)), timeout_(timeout), thread_count_(std::move(thread_count)) {}
+  TimedObjectStore(std::shared_ptr<ObjectStore> store, Duration timeout, std::shared_ptr<CallCounts> counts)
+      : store_(std::move(store)), timeout_(timeout), counts_(std::move(counts)) {}
 
   [[nodiscard]] std::string get_address() const override { return store_->get_address(); }
 
@@ -30,7 +37,7 @@ class TimedObjectStore final : public ObjectStore {
   Result<std::unique_ptr<ObjectStore>> pin_location() override {
     return run_call(timeout_, &ObjectStore::pin_location)
         .map([&](std::unique_ptr<ObjectStore> pinned) -> std::unique_ptr<ObjectStore> {
-          return std::make_unique<TimedObjectStore>(std::move(pinned), timeout_, thread_count_);
+          return std::make_unique<TimedObjectStore>(std::move(pinned), timeout_, counts_);
         });
   }
 
@@ -67,15 +74,22 @@ class TimedObjectStore final : public ObjectStore {
   std::invoke_result_t<Method, ObjectStore&, Arguments...> run_call(Duration timeout, Method method,
                                                                     Arguments... arguments) const {
     using Value = std::invoke_result_t<Method, ObjectStore&, Arguments...>;
-    if (*thread_count_ < kMaxThreadCount) {
-      ++*thread_count_;
+    if (counts_->thread_count < kMaxThreadCount && counts_->late_write_count == 0) {
+      ++counts_->thread_count;
       std::packaged_task<Value()> task(std::bind_front(method, store_, std::move(arguments)...));
       std::future<Value> result = task.get_future();
-      std::thread([task = std::move(task), thread_count = thread_count_]() mutable {
+      // Set by the end of the call, or by its timeout.
+      const auto has_ended = std::make_shared<std::atomic<bool>>();
+      // Only the writes return no value.
+      constexpr int kWriteCount = std::is_same_v<Value, Result<>> ? 1 : 0;
+      std::thread([task = std::move(task), counts = counts_, has_ended]() mutable {
         task();
-        --*thread_count;
+        if (has_ended->exchange(true)) counts->late_write_count -= kWriteCount;
+        --counts->thread_count;
       }).detach();
-      if (result.wait_for(timeout) == std::future_status::ready) return result.get();
+      if (result.wait_for(timeout) == std::future_status::ready || has_ended->exchange(true))
+        return result.get();
+      counts_->late_write_count += kWriteCount;
     }
     return make_error(ErrorCode::kUnavailable,
                       "{} has not answered within {:g} s; check its file system, or raise --store-timeout",
@@ -84,14 +98,13 @@ class TimedObjectStore final : public ObjectStore {
 
   const std::shared_ptr<ObjectStore> store_;
   const Duration timeout_;
-  // Shared with the pinned stores.
-  const std::shared_ptr<std::atomic<int>> thread_count_;
+  const std::shared_ptr<CallCounts> counts_;
 };
 
 }  // namespace
 
 std::unique_ptr<ObjectStore> add_store_timeout(std::unique_ptr<ObjectStore> store, Duration timeout) {
-  return std::make_unique<TimedObjectStore>(std::move(store), timeout, std::make_shared<std::atomic<int>>());
+  return std::make_unique<TimedObjectStore>(std::move(store), timeout, std::make_shared<CallCounts>());
 }
 
 }  // namespace twinstore

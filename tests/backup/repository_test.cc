@@ -846,6 +846,20 @@ TEST_F(RepositoryTest, TimeIsRefusedWhileTheVersionsAreAheadOfTheFollowersClock)
   EXPECT_THAT(checked.error().message, testing::HasSubstr("00:02:30.000000Z at version 205000000"));
 }
 
+TEST_F(RepositoryTest, NoCallPassesAWriteThatHasTimedOut) {
+  // The write's thread may outlast the test.
+  static StoreState state;
+  const auto store = add_store_timeout(std::make_unique<FaultyStore>(state, false), 50ms);
+  std::unique_lock lock(state.mutex);
+  EXPECT_FALSE(store->create_object("late", "bytes"));
+  // This call needs no lock.
+  EXPECT_FALSE(store->pin_location());
+  lock.unlock();
+  Result<std::string> read = store->read_object("late");
+  while (!read && read.error().code == ErrorCode::kUnavailable) read = store->read_object("late");
+  EXPECT_EQ(read.value_or(""), "bytes");
+}
+
 // Opening a FIFO blocks until it has a writer.
 TEST_F(RepositoryTest, ReadOfAHungDirectoryTimesOut) {
   create_repository();
