@@ -53,13 +53,15 @@ TransferWindow::Path LinkScheduler::describe_path(NodeId receiver) const {
       map_.get_nodes(),
       [site = map_.get_node(node_).site()](const auto& entry) { return entry.second.site() == site; });
   return {round_trip, std::min(round_trip, min_round_trip_.get_minimum()),
-          static_cast<size_t>(site_node_count)};
+          static_cast<size_t>(site_node_count), jitter_.get_jitter()};
 }
 
 void LinkScheduler::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
   const bool is_remote = map_.are_in_different_sites(node_, sender);
-  if (const Duration round_trip = leases_.get_round_trip_time(sender); is_remote && round_trip > 0ns)
+  if (const Duration round_trip = leases_.get_round_trip_time(sender); is_remote && round_trip > 0ns) {
     min_round_trip_.add_sample(round_trip, runtime_.now());
+    jitter_.add_sample(round_trip);
+  }
   if (heartbeat.accepts_fragments() && is_remote) {
     fragment_receivers_.insert(sender);
   } else {

@@ -158,6 +158,7 @@ class LinkScheduler {
 
   // Of the heartbeats across the link.
   RollingMinimum min_round_trip_{10s};
+  JitterMeter jitter_;
   TransferWindow window_;
   // By sequence number.
   FragmentMap unacknowledged_fragments_;

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <deque>
 
 #include "tests/cluster/cluster_fakes.h"
@@ -14,6 +15,7 @@ namespace {
 constexpr Duration kMaxUsualQueue = 25ms;
 constexpr Duration kMaxQueue = 50ms;
 
+constexpr Duration kHeartbeatInterval = 50ms;
 constexpr double kBytesPerMegabit = 125e3;
 
 // One FIFO bottleneck in virtual time.
@@ -40,6 +42,12 @@ class TransferLink {
     for (Duration time{}; time < duration; time += 1ms) {
       runtime.run_for(1ms);
       queues.push_back(std::max(idle_time_ - runtime.now(), 0ns));
+      if (time % (kHeartbeatInterval / site_node_count / 1ms * 1ms) != 0ns) continue;
+      // The echo has waited at its peer for a part of the interval.
+      const size_t age =
+          runtime.generate_random() % std::min<size_t>(queues.size(), kHeartbeatInterval / 1ms);
+      heartbeat_jitter_.add_sample(round_trip_time + queues[queues.size() - 1 - age] + draw_jitter(1) +
+                                   draw_jitter(1));
     }
     std::ranges::sort(queues);
     double total_bytes = 0;
@@ -59,6 +67,8 @@ class TransferLink {
   size_t site_node_count = 12;
   // The mean wait of the nodes for a processor. It delays heartbeats too.
   Duration cpu_wait{};
+  // The mean of an exponential delay of each segment, in each direction.
+  Duration jitter{};
 
  private:
   struct Sender {
@@ -71,6 +81,15 @@ class TransferLink {
     Time start_time{};
     Time last_ack_time{};
   };
+
+  // The longest among the segments of `bytes`, which arrive in order.
+  Duration draw_jitter(size_t bytes) {
+    constexpr size_t kSegmentBytes = 16 << 10;
+    Duration delay{};
+    for (size_t offset = 0; offset < bytes && jitter > 0ns; offset += kSegmentBytes)
+      delay = std::max(delay, duration_cast<Duration>(jitter * -std::log((draw_duration(1s) + 1ns) / 1.0s)));
+    return delay;
+  }
 
   void start_transfer(Sender& sender) {
     sender.unsent_bytes = sender.transfer_bytes;
@@ -87,7 +106,8 @@ class TransferLink {
       sender.unacknowledged_bytes += bytes;
       idle_time_ = std::max(idle_time_, now) + std::chrono::ceil<Duration>(1.0s * bytes / bytes_per_second);
       sender.last_ack_time =
-          std::max(sender.last_ack_time, idle_time_ + round_trip_time + draw_duration(2 * cpu_wait + 1ns));
+          std::max(sender.last_ack_time, idle_time_ + round_trip_time + draw_duration(2 * cpu_wait + 1ns) +
+                                             draw_jitter(bytes) + draw_jitter(1));
       runtime.schedule(sender.last_ack_time - now,
                        [this, &sender, bytes, now] { handle_ack(sender, bytes, now); });
     }
@@ -99,7 +119,12 @@ class TransferLink {
     sender.unacknowledged_bytes -= bytes;
     sender.acknowledged_bytes += static_cast<double>(bytes);
     sender.window.handle_ack(
-        {bytes, send_time, cpu_wait, now, {now - send_time, round_trip_time, site_node_count}}, now);
+        {bytes,
+         send_time,
+         cpu_wait,
+         now,
+         {now - send_time, round_trip_time, site_node_count, heartbeat_jitter_.get_jitter()}},
+        now);
     send_fragments(sender);
     if (sender.unacknowledged_bytes > 0) return;
     last_transfer_duration_ = now - sender.start_time;
@@ -107,6 +132,7 @@ class TransferLink {
   }
 
   std::deque<Sender> senders_;
+  JitterMeter heartbeat_jitter_;
   Time idle_time_{};
   Duration last_transfer_duration_{};
 };
@@ -205,6 +231,16 @@ TEST(TransferWindowTest, WaitForAProcessorIsNoQueue) {
   link.cpu_wait = 40ms;
   link.add_sender(3'000'000, [] { return 300ms; });
   EXPECT_LT(link.measure(20s).last_transfer_duration, 500ms);
+}
+
+TEST(TransferWindowTest, JitterIsNoQueue) {
+  for (const Duration jitter : {5ms, 10ms, 20ms}) {
+    TransferLink link;
+    link.bytes_per_second = 1000 * kBytesPerMegabit;
+    link.jitter = jitter;
+    link.add_sender(3'000'000, [] { return 50ms; });
+    EXPECT_GT(link.measure(60s).utilization * link.bytes_per_second, 3e6) << jitter / 1ms << " ms";
+  }
 }
 
 // Returns the factor by which one round with these delays changes the window of a 2 ms link.

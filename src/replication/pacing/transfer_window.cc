@@ -27,8 +27,8 @@ constexpr double kMaxFloorBytes = 32 << 10;
 constexpr Duration kShareHalfLife = 500ms;
 // Fragments that are sent within this time form a burst.
 constexpr Duration kBurstDuration = 1ms;
-// While the loops are slow, a window keeps its size for this long without data.
-constexpr Duration kSlowLoopIdleTimeout = 1s;
+// On a noisy path, a window keeps its size for this long without data.
+constexpr Duration kNoisyIdleTimeout = 1s;
 // The resolution of a burst's transmission time.
 constexpr Duration kMinTransmissionTime = 250us;
 
@@ -38,6 +38,11 @@ constexpr CongestionWindow::Options kWindowOptions{.probe_share = 0.6, .max_byte
 // A loop's queueing delay is the mean wait for its next turn, which is half a turn. A fragment waits that
 // long for its turn, and its acknowledgement for the end of the following one.
 constexpr int kLoopDelayFactor = 4;
+
+// The transfers' own queue causes up to this jitter. A window's delay is the longest among its segments, and
+// so a multiple of the remaining jitter.
+constexpr Duration kQueueJitter = 7ms;
+constexpr int kJitterFactor = 5;
 
 // The end of a probe adds a queue of up to half the base delay, which drains by itself.
 Duration get_long_round_trip(const CongestionWindow& window) {
@@ -49,6 +54,13 @@ Duration subtract_loop_delay(Duration round_trip, const TransferWindow::Acknowle
   return std::max(round_trip - kLoopDelayFactor * ack.loop_delay, std::min(round_trip, ack.path.round_trip));
 }
 
+// The delay that heartbeats share, and that a smaller window would not shorten: the nodes' wait for a
+// processor, and the network's jitter.
+Duration estimate_noise(const TransferWindow::Acknowledgement& ack) {
+  return ack.loop_delay +
+         std::clamp<Duration>(kJitterFactor * (ack.path.jitter - kQueueJitter), 0ns, kLongQueue);
+}
+
 }  // namespace
 
 TransferWindow::TransferWindow() : window_(kWindowOptions), share_bytes_(kInitialShareBytes) {
@@ -56,9 +68,9 @@ TransferWindow::TransferWindow() : window_(kWindowOptions), share_bytes_(kInitia
 }
 
 void TransferWindow::start_sending(Time now) {
-  // The other senders have taken this one's part of the queue by then. Slow loops hide the capacity, and
+  // The other senders have taken this one's part of the queue by then. Noise hides the capacity, and
   // therefore the share.
-  if (!idle_time_ || now - *idle_time_ <= (has_slow_loops_ ? kSlowLoopIdleTimeout : kMaxQueue)) return;
+  if (!idle_time_ || now - *idle_time_ <= (is_noisy_ ? kNoisyIdleTimeout : kMaxQueue)) return;
   window_.restart(share_bytes_);
   peak_.reset();
 }
@@ -70,25 +82,25 @@ void TransferWindow::finish_sending(size_t unacknowledged_bytes, Time now) {
 
 void TransferWindow::handle_ack(const Acknowledgement& ack, Time now) {
   update_share(ack, now);
-  has_slow_loops_ = ack.loop_delay > kTargetQueue;
+  const Duration noise = estimate_noise(ack);
+  is_noisy_ = noise > kTargetQueue;
   const double previous_bytes = window_.get_full_bytes();
   const auto small_window_queue = kSmallWindowQueue * std::sqrt(kMinBytes / previous_bytes);
-  // Nodes that wait for a processor delay their heartbeats too. A smaller window would not shorten that wait.
+  // Jitter must not raise it: a long queue jitters too, and would then sustain itself.
   const double min_bytes =
       std::clamp(std::max(share_bytes_ / 2, kMaxFloorBytes * (ack.loop_delay * 1.0 / kMaxQueue)), kMinBytes,
                  kMaxFloorBytes);
-  window_.set_conditions(
-      {.target_delay = kTargetQueue + duration_cast<Duration>(small_window_queue) + ack.loop_delay,
-       .min_bytes = min_bytes,
-       .max_jitter = kMaxQueue});
+  window_.set_conditions({.target_delay = kTargetQueue + duration_cast<Duration>(small_window_queue) + noise,
+                          .min_bytes = min_bytes,
+                          .max_jitter = kMaxQueue});
   const Duration round_trip = subtract_loop_delay(now - ack.send_time, ack);
   window_.handle_ack({ack.bytes, ack.send_time, round_trip, ack.cluster_time}, now);
   // Half of a window is safe to give up before the heartbeats show the queue.
-  if (round_trip > get_long_round_trip(window_) + 2 * ack.loop_delay) {
+  if (round_trip > get_long_round_trip(window_) + 2 * noise) {
     const double bytes = previous_bytes - static_cast<double>(ack.bytes) / 2;
     window_.restart(std::min(std::max(bytes, min_bytes), window_.get_full_bytes()));
   }
-  handle_delay(std::min(round_trip, ack.path.round_trip), ack.loop_delay, previous_bytes);
+  handle_delay(std::min(round_trip, ack.path.round_trip), noise, previous_bytes);
 }
 
 void TransferWindow::update_share(const Acknowledgement& ack, Time now) {
@@ -108,9 +120,9 @@ void TransferWindow::update_share(const Acknowledgement& ack, Time now) {
                             kMinBytes, kMaxShareBytes);
 }
 
-void TransferWindow::handle_delay(Duration round_trip, Duration loop_delay, double previous_bytes) {
+void TransferWindow::handle_delay(Duration round_trip, Duration noise, double previous_bytes) {
   const Duration base_delay = window_.get_base_delay();
-  const bool is_queue_long = round_trip > get_long_round_trip(window_) + kLoopDelayFactor * loop_delay;
+  const bool is_queue_long = round_trip > get_long_round_trip(window_) + kLoopDelayFactor * noise;
   if (!peak_) {
     if (!is_queue_long && window_.get_full_bytes() >= previous_bytes) return;
     peak_ = {previous_bytes, share_bytes_, base_delay};

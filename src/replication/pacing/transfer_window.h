@@ -22,6 +22,8 @@ class TransferWindow {
     Duration min_round_trip{};
     // The nodes of the sender's site, which share the link.
     size_t sender_count = 1;
+    // See JitterMeter.
+    Duration jitter{};
   };
 
   struct Acknowledgement {
@@ -58,7 +60,7 @@ class TransferWindow {
 
   void update_share(const Acknowledgement& ack, Time now);
   // Drains a long queue at once, and reverts the decreases if the delay proves to be no queue.
-  void handle_delay(Duration round_trip, Duration loop_delay, double previous_bytes);
+  void handle_delay(Duration round_trip, Duration noise, double previous_bytes);
 
   CongestionWindow window_;
   // The link's queue stays within its limit if every node of the site sends this much at once.
@@ -66,7 +68,7 @@ class TransferWindow {
   std::optional<Peak> peak_;
   // Since when nothing is in flight.
   std::optional<Time> idle_time_;
-  bool has_slow_loops_ = false;
+  bool is_noisy_ = false;
   Time ack_time_{};
   // The acknowledged fragments that were sent at about the same time.
   Time burst_time_{};
