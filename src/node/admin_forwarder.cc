@@ -75,20 +75,35 @@ void AdminForwarder::forward_call(wire::AdminCall call, Time deadline, Completio
 }
 
 void AdminForwarder::confirm_events(Time deadline, Completion<> done) {
+  const Completion<> finish_once = [shared =
+                                        std::make_shared<Completion<>>(std::move(done))](Result<> result) {
+    if (*shared) std::exchange(*shared, nullptr)(std::move(result));
+  };
+  // This node may be isolated, and the client needs the rest of its timeout to fail over.
+  runtime_.schedule(std::min(kMaxStatusWait, (deadline - runtime_.now()) / 2),
+                    lifetime_.bind([finish_once] { finish_once(make_unconfirmed_map_error()); }));
+  waiting_confirmations_.push_back(finish_once);
+  if (!is_confirming_) send_confirmation();
+}
+
+void AdminForwarder::send_confirmation() {
+  is_confirming_ = !waiting_confirmations_.empty();
+  if (!is_confirming_) return;
   v1::ListEventsRequest request;
   request.set_after_revision(map_.get_revision());
   request.set_limit(1);
   wire::AdminCall call;
   call.set_method("ListEvents");
   call.set_request(request.SerializeAsString());
-  // This node may be isolated, and the client needs the rest of its timeout to fail over.
-  deadline = runtime_.now() + ((deadline - runtime_.now()) / 2);
-  forward_call(std::move(call), deadline, [done = std::move(done)](const Result<std::string>& reply) {
-    v1::ListEventsResponse response;
-    const bool is_confirmed = reply && response.ParseFromString(*reply) && !response.is_map_unconfirmed() &&
-                              response.events().empty();
-    done(is_confirmed ? Result<>() : make_unconfirmed_map_error());
-  });
+  forward_call(std::move(call), runtime_.now() + kMaxStatusWait,
+               [this, waiters = std::exchange(waiting_confirmations_, {})](const Result<std::string>& reply) {
+                 v1::ListEventsResponse response;
+                 const bool is_confirmed = reply && response.ParseFromString(*reply) &&
+                                           !response.is_map_unconfirmed() && response.events().empty();
+                 for (const Completion<>& done : waiters)
+                   done(is_confirmed ? Result<>() : make_unconfirmed_map_error());
+                 send_confirmation();
+               });
 }
 
 const std::string& AdminForwarder::get_local_status(const v1::GetStatusRequest& request,

@@ -28,7 +28,8 @@ class AdminForwarder {
   void forward_call(wire::AdminCall call, Time deadline, Completion<std::string> done);
 
   // Succeeds if the controllers' quorum has no later event than this node's map. Every revision that adds a
-  // keyspace or splits a volume has one.
+  // keyspace or a token, or splits a volume, has one. Calls share their requests, so that callers without a
+  // valid token cannot displace others.
   void confirm_events(Time deadline, Completion<> done);
 
   void handle_reply(PeerId sender, wire::AdminReply& reply);
@@ -49,6 +50,8 @@ class AdminForwarder {
     Time expiry_time = Time::min();
   };
 
+  // Asks the controllers once for all of `waiting_confirmations_`.
+  void send_confirmation();
   const std::string& get_local_status(const v1::GetStatusRequest& request, const NodeReports& reports);
   void forward_status_call(wire::AdminCall call, Time deadline, Completion<std::string> done);
   // `make_local_response` answers if no controller has by `deadline`. Returns the call's id.
@@ -68,6 +71,9 @@ class AdminForwarder {
   // The controller that answered last.
   PeerId preferred_controller_ = 0;
   std::map<uint64_t, PendingCall> calls_;
+  bool is_confirming_ = false;
+  // The calls of confirm_events() that are later than the pending request.
+  std::vector<Completion<>> waiting_confirmations_;
   // By GetStatusRequest.omit_volumes.
   std::map<bool, LocalStatus> local_statuses_;
   Lifetime lifetime_;

@@ -282,17 +282,21 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::refuse_request(
     return tl::unexpected(monitor_.finish_trace(*trace, std::move(response)));
   }
   const Duration timeout = parse_timeout(head.headers).value_or(kDefaultTimeout);
-  const RequestContext context{.deadline =
-                                   runtime_.now() + timeout - get_reply_margin(WorkClass::kCounter, timeout)};
-  BodyHandler send_refusal = [this, context, trace, headers = head.headers](const std::string&,
-                                                                            HttpResponder respond) {
+  const Time deadline = runtime_.now() + timeout - get_reply_margin(WorkClass::kCounter, timeout);
+  BodyHandler send_refusal = [this, deadline, trace, headers = head.headers](const std::string&,
+                                                                             HttpResponder respond) {
     respond = monitor_.observe_response(trace, std::move(respond));
-    backend_.confirm_map(context, lifetime_.bind([this, headers, respond](const Result<>& confirmed) {
-      // If the token has become known, the client must resend the skipped body.
-      const auto credential = authenticate(headers);
-      respond(make_error_response(confirmed && !credential ? credential.error()
-                                                           : make_unconfirmed_map_error().value()));
-    }));
+    // Nodes that are cut off together lack a new token, and yet confirm each other's maps.
+    admin_forwarder_.confirm_events(
+        deadline, lifetime_.bind([this, headers, respond](const Result<>& confirmed) {
+          // If the token has become known, the client must resend the skipped body.
+          const auto credential = authenticate(headers);
+          respond(make_error_response(confirmed && !credential
+                                          ? credential.error()
+                                          : Error{ErrorCode::kUnavailable,
+                                                  "this node did not know the token, and no controller "
+                                                  "confirmed that its cluster map was current"}));
+        }));
   };
   send_refusal.ignores_body = true;
   return send_refusal;
@@ -640,7 +644,7 @@ void ApiService::send_admin_reply(const CallPointer& call, std::string reply) {
   v1::ChangeResponse change;
   if (call->method.name() != "CreateToken" || !change.ParseFromString(reply))
     return call->send_serialized_message(std::move(reply));
-  // Nodes that all lack the token would confirm each other's map. The token exists even if this wait fails.
+  // The token's first requests should find a node that has it. It exists even if this wait fails.
   backend_.wait_for_map_propagation(
       call->context, change.map_revision(),
       [call, reply = std::move(reply)](const Result<>&) { call->send_serialized_message(reply); });

@@ -157,6 +157,7 @@ TEST_F(ApiServiceTest, AcceptsARestoredOutcomeWithTheMaximumOfResults) {
 }
 
 TEST_F(ApiServiceTest, RefusesInvalidHeaders) {
+  admin_response = "";
   const std::vector<std::tuple<std::string, std::string, int, std::string>> cases = {
       {"authorization", "", 401, "Bearer TOKEN"},
       {"authorization", "Bearer other", 401, "unknown or revoked"},
@@ -192,7 +193,23 @@ TEST_F(ApiServiceTest, TokenLimitsRoleAndPriority) {
   EXPECT_EQ(contexts.back().priority, WorkClass::kBatch);
 }
 
+TEST_F(ApiServiceTest, UnknownTokensShareOneLaterCallToTheControllers) {
+  const HttpRequest head{
+      .target = "/twinstore.v1.RecordService/Get",
+      .headers = {{"authorization", "Bearer other"}, {"content-type", "application/json"}}};
+  std::vector<int> statuses;
+  for (int count = 0; count < 1000; ++count)
+    service.accept_request(head).value()(
+        "", [&](const HttpResponse& response) { statuses.push_back(response.status); });
+  reply_to_last_admin_call();
+  EXPECT_EQ(statuses.size(), 1) << "the reply may be older than the other requests";
+  reply_to_last_admin_call();
+  EXPECT_EQ(admin_calls.size(), 2);
+  EXPECT_EQ(statuses, std::vector(1000, 401));
+}
+
 TEST_F(ApiServiceTest, RevocationTakesEffectWithTheNextMap) {
+  admin_response = "";
   ASSERT_EQ(call_method("RecordService/Commit", kPutBody).status, 200);
   wire::MapUpdate update = map.make_complete_update();
   update.set_revision(2);

@@ -71,12 +71,21 @@ TEST_P(MapConfirmationTest, NodesDoNotConfirmEachOthersOldMapAfterCreateToken) {
   run_for(1s);
 }
 
-// Known issue C40: no member of any commit log receives the new map, so they confirm the old one.
-TEST_P(MapConfirmationTest, NodeCutOffWithACommitLogIsExpectedToRefuseANewToken) {
+// No member of any commit log receives the new map, so they confirm the old one.
+TEST_P(MapConfirmationTest, NodeCutOffWithACommitLogAnswersUnavailableToANewToken) {
   hold_messages(Message::kMapUpdate, get_cluster().list_nodes());
   ASSERT_NO_FATAL_FAILURE(create_token());
-  ASSERT_EQ(send_scan(6, kNewToken), 401) << "the bug is fixed: require status 503";
-  GTEST_SKIP() << "expected failure: a node answers unauthenticated after CreateToken has succeeded";
+  EXPECT_EQ(send_scan(6, kNewToken), 503);
+}
+
+TEST_P(MapConfirmationTest, NodesCutOffFromTheControllersAnswerUnavailableToANewToken) {
+  std::vector<PeerId> controllers = get_cluster().list_peers();
+  std::erase_if(controllers, std::not_fn(is_controller));
+  hold_messages(Message::kMapUpdate, get_cluster().list_nodes());
+  ASSERT_NO_FATAL_FAILURE(create_token());
+  cut(get_cluster().list_nodes(), controllers);
+  EXPECT_EQ(send_scan(6, kNewToken), 503);
+  EXPECT_EQ(send_scan(6, kAdminToken), 200);
 }
 
 TEST_P(MapConfirmationTest, IsolatedNodeEndsAScanInTimeForFailover) {
