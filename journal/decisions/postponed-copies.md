@@ -84,7 +84,7 @@ That member now stays, or joins again, while the copy is postponed. If no disk o
 
 Not built: a log on another disk of the returning site. It would keep the writes in two sites, but takes the space that those disks need for their own snapshots.
 
-| One copy per site, South's replacements unfinished. One run each. | Before | After |
+| One copy per site, South's replacements unfinished. One run each, unless stated. | Before | After |
 |---|---|---|
 | Simulator, North 74% full, values of 3,000 bytes | Peak 90% | Peak 88% |
 | The same with 6,000 bytes | Puts refused | Peak 91%, no refusal |
@@ -92,8 +92,10 @@ Not built: a log on another disk of the returning site. It would keep the writes
 | Simulator, 86% full, on disks of 3 MB | Puts refused | Puts refused, later |
 | Lab, 86% full, 0.5 MB/s over 12 Mb/s | Peak 91%, healthy after 81 s | Peak 87%, still catching up after 90 s |
 | Lab, 91% full | Peak 95%, 19 of 520 commits failed, healthy after 78 s | Peak 91%, no failure; some copies were given up |
+| Lab, 86% full, 1 MB/s over 12 Mb/s | 21% and 31% of the commits failed in two runs, which were healthy after 121 and 88 s | None failed in four runs. None was healthy after 154 s, and two had given up a copy. |
 
-The last row is the cost. South completed its replacements, which then trimmed the logs that North would have fetched, and no snapshot fitted. A site that returns a minute later meets the same.
+The last two rows show the cost. Commits that are no longer refused take the link from the catch-up. South also completed its replacements, which then trimmed the logs of 4 MiB that North would have fetched, so North needed snapshots.
+A site that returns a minute later meets the same. In the one run that was traced, 22 of 24 volumes had two full copies after 90 s.
 
 ## Remains
 

@@ -21,4 +21,5 @@ Each fix was disabled by a temporary change, and the default seeds were run once
 | LD1: the numbering and the comparison of inodes | `VolumeModelTest` | 1 of 6; with two other sets of seeds, 2 and 0 |
 | The same, once the model gave the busiest volume the newest value file across clock steps | `VolumeModelTest` | 3 of 6; with another set, 0 |
 
+With the fixes, and with [aligned frames](../decisions/log-block-rewrite.md), 54 further sets of seeds of `VolumeModelTest` and 20 of `ReplicaModelTest` and `StoreModelTest` found nothing.
 `VolumeModelTest` depends on real threads, so its seeds do not replay exactly. `ValueLogTest` has a deterministic test for each half of LD1's fix.
