@@ -48,6 +48,17 @@ bool is_fenced_by_wildcard(const wire::DiskInfo& row, const OpenedDisk& opened) 
   return parse_outline(opened.volumes).value_or(wire::MapUpdate()).revision() < wildcard_revision;
 }
 
+// A copy that is behind, or a snapshot's scratch cells, may have a value that the others have overwritten.
+size_t count_current_damage(const ClusterMap& map, DiskId disk, const DiskHealth& health) {
+  size_t total = 0;
+  for (const auto& [id, count] : health.unrepaired_value_counts) {
+    const wire::VolumeInfo* volume = map.find_volume(id);
+    const wire::Member* member = volume == nullptr ? nullptr : find_member(volume->config(), disk);
+    if (member != nullptr && member->is_in_sync()) total += count;
+  }
+  return total;
+}
+
 }  // namespace
 
 DiskSet::DiskSet(NodeId node, const std::vector<DiskId>& disks, const Timing& timing, Runtime& runtime,
@@ -229,7 +240,7 @@ void DiskSet::fill_report(wire::NodeReport& report) const {
     add_volume_bytes(health.large_volumes, *disk.mutable_large_volumes());
     disk.set_is_migrating(health.is_migrating);
     disk.set_quarantined_bytes(health.quarantined_bytes);
-    disk.set_unrepaired_value_count(health.unrepaired_value_count);
+    disk.set_unrepaired_value_count(count_current_damage(map_, id, health));
     disk.set_has_unverified_values(health.has_unverified_values);
     disk.set_index_cache_bytes(health.index_cache_bytes);
     disk.set_node_cache_bytes(health.node_cache_bytes);

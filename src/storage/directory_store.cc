@@ -86,7 +86,7 @@ class DirectoryStore final : public DiskStore {
     health.load = load_meter_.get_load();
     health.is_migrating = cells_.get_database().is_migrating();
     health.quarantined_bytes = quarantined_bytes_;
-    health.unrepaired_value_count = get_damage().get_unrepaired_count();
+    health.unrepaired_value_counts = get_damage().get_unrepaired_counts();
     health.has_unverified_values = value_audit_.is_pass_running() || get_damage().has_pending_repairs();
     health.last_verification_micros = verifier_.get_finish_micros();
     return health;
@@ -161,6 +161,9 @@ class DirectoryStore final : public DiskStore {
     if (is_running()) cells_.repair_value(volume, std::move(key), std::move(cell));
   }
   void mark_value_lost(const DamagedValue& value) override { get_damage().mark_value_lost(value); }
+  [[nodiscard]] bool has_damaged_value(VolumeId volume, const std::string& key) const override {
+    return get_damage().contains_key(volume, key);
+  }
   [[nodiscard]] bool is_value_lost(VolumeId volume, const std::string& key) const override {
     return get_damage().is_value_lost(volume, key);
   }

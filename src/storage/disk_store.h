@@ -214,8 +214,8 @@ struct DiskHealth {
   uint64_t deletion_room_bytes = UINT64_MAX;
   // Damaged files that only an operator removes, as of when the disk was opened. Part of `used_bytes`.
   uint64_t quarantined_bytes = 0;
-  // The damaged values that have waited for a repair for longer than a read does.
-  size_t unrepaired_value_count = 0;
+  // By volume, the damaged values that have waited for a repair for longer than a read does.
+  std::map<VolumeId, size_t> unrepaired_value_counts;
   // All large values are being verified at full speed, because some may be damaged; or a damaged value is
   // not known to be lost, so another copy may have the only intact one.
   bool has_unverified_values = false;
@@ -303,7 +303,11 @@ class DiskStore {
   virtual void repair_value(VolumeId /*volume*/, std::string /*key*/, std::string /*cell*/) {}
   // Records that every copy of the volume lacks `value`. A later repair_value() still repairs it.
   virtual void mark_value_lost(const DamagedValue& /*value*/) {}
-  // Whether the damaged value of `key` has that mark.
+  // Whether `key` has a damaged value that is not known to be overwritten. Only such a one is repaired.
+  [[nodiscard]] virtual bool has_damaged_value(VolumeId /*volume*/, const std::string& /*key*/) const {
+    return false;
+  }
+  // Whether the damaged value of `key` has the mark of mark_value_lost().
   [[nodiscard]] virtual bool is_value_lost(VolumeId /*volume*/, const std::string& /*key*/) const {
     return false;
   }

@@ -55,7 +55,10 @@ void DamagedValueSet::set_due_time(const DamagedValue& value, Entry& entry,
 void DamagedValueSet::remove_value(const DamagedValue& value) {
   const std::lock_guard lock(mutex_);
   if (const auto removed = entries_.extract(value)) schedule_.erase({removed.mapped().due_time, value});
-  unrepaired_values_.erase(value);
+  if (const auto found = unrepaired_values_.find(value.volume); found != unrepaired_values_.end()) {
+    found->second.erase(value);
+    if (found->second.empty()) unrepaired_values_.erase(found);
+  }
   lost_values_.erase(value);
   ++removal_count_;
 }
@@ -106,6 +109,11 @@ bool DamagedValueSet::contains(const DamagedValue& value) const {
   return entries_.contains(value);
 }
 
+bool DamagedValueSet::contains_key(VolumeId volume, const std::string& key) const {
+  const std::lock_guard lock(mutex_);
+  return entries_.lower_bound({volume, key, 0}) != entries_.upper_bound({volume, key, UINT64_MAX});
+}
+
 bool DamagedValueSet::is_repair_awaited(const DamagedValue& value) const {
   const std::lock_guard lock(mutex_);
   const auto found = entries_.find(value);
@@ -114,9 +122,11 @@ bool DamagedValueSet::is_repair_awaited(const DamagedValue& value) const {
   return read_time && SteadyClock::now() < *read_time + kValueRepairTimeout;
 }
 
-size_t DamagedValueSet::get_unrepaired_count() const {
+std::map<VolumeId, size_t> DamagedValueSet::get_unrepaired_counts() const {
+  std::map<VolumeId, size_t> counts;
   const std::lock_guard lock(mutex_);
-  return unrepaired_values_.size();
+  for (const auto& [volume, values] : unrepaired_values_) counts[volume] = values.size();
+  return counts;
 }
 
 std::vector<DamagedValue> DamagedValueSet::take_due_repairs(size_t max_count) {
@@ -127,7 +137,7 @@ std::vector<DamagedValue> DamagedValueSet::take_due_repairs(size_t max_count) {
     Entry& entry = entries_.at(value);
     const auto now = SteadyClock::now();
     if (entry.retry_delay != 0ns && now >= entry.finding_time + kValueRepairTimeout)
-      unrepaired_values_.insert(value);
+      unrepaired_values_[value.volume].insert(value);
     entry.retry_delay = std::clamp(2 * entry.retry_delay, kMinRetryDelay, kMaxRetryDelay);
     set_due_time(value, entry, now + entry.retry_delay);
   }

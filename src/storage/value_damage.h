@@ -44,10 +44,11 @@ class DamagedValueSet {
 
   [[nodiscard]] bool is_empty() const;
   [[nodiscard]] bool contains(const DamagedValue& value) const;
+  [[nodiscard]] bool contains_key(VolumeId volume, const std::string& key) const;
   // Whether a read of the value should still wait for its repair.
   [[nodiscard]] bool is_repair_awaited(const DamagedValue& value) const;
   // See DiskHealth.
-  [[nodiscard]] size_t get_unrepaired_count() const;
+  [[nodiscard]] std::map<VolumeId, size_t> get_unrepaired_counts() const;
   // See DiskStore.
   std::vector<DamagedValue> take_due_repairs(size_t max_count);
   // Returns the next `max_count` findings of an endless cycle over all.
@@ -78,7 +79,7 @@ class DamagedValueSet {
   // The last one that take_next_findings() has returned.
   DamagedValue cycle_position_;
   // The entries that take_due_repairs() has returned again after kValueRepairTimeout.
-  std::set<DamagedValue> unrepaired_values_;
+  std::map<VolumeId, std::set<DamagedValue>> unrepaired_values_;
   // A subset of the keys of `entries_`.
   std::set<DamagedValue> lost_values_;
   uint64_t removal_count_ = 0;

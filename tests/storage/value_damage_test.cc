@@ -106,7 +106,7 @@ TEST_F(ValueDamageTest, UnrepairedValueReadsAsItsPlaceholderAndOthersAreServed) 
   EXPECT_EQ(read_head(kSpace, "b"), find_cell_head(cells_.at("b")));
   wait_until([&] {
     get_store().take_due_repairs(1);
-    return get_store().get_health().unrepaired_value_count == 1;
+    return get_store().get_health().unrepaired_value_counts[kSpace.volume] == 1;
   });
 
   // Another version of the record repairs nothing.
