@@ -3,6 +3,8 @@ set(full_directory_blocks_follower_options blocks inodes)
 
 set(emptied_disk_keeps_value_repairable_options remount declare-lost)
 
+set(outdated_damaged_value_is_harmless_options stale-copy scan)
+
 set(mixed_load_fills_disks_options seed-1)
 
 set(outvoted_copy_answers_options cut-off owner-change rebuilt)

@@ -67,6 +67,13 @@ CellPage override_page(CellPage base, CellPage changes) {
   return merged;
 }
 
+wire::ScanReadReply::Status get_damage_status(const DiskStore& store, VolumeId volume, const std::string& key) {
+  // No repair brings back a value that has been overwritten since the snapshot.
+  if (!store.has_damaged_value(volume, key)) return wire::ScanReadReply::STATUS_MISSING;
+  return store.is_value_lost(volume, key) ? wire::ScanReadReply::STATUS_DAMAGED
+                                          : wire::ScanReadReply::STATUS_NOT_READY;
+}
+
 }  // namespace
 
 RecordSnapshot::RecordSnapshot(const CellBuffer& cells, std::string_view start_key, std::string_view end_key)
@@ -235,10 +242,8 @@ wire::ScanReadReply RecordSnapshot::merge_page(const wire::ScanRead& read, CellP
       continue;
     }
     // Like a large value, a damaged one is omitted, so that it fails only the page that needs it.
-    if (!record.has_value() && read.max_bytes() == UINT32_MAX) {
-      reply.set_status(store_.is_value_lost(space_.volume, key) ? wire::ScanReadReply::STATUS_DAMAGED
-                                                                : wire::ScanReadReply::STATUS_NOT_READY);
-    }
+    if (!record.has_value() && read.max_bytes() == UINT32_MAX)
+      reply.set_status(get_damage_status(store_, space_.volume, key));
     record.set_key(key);
     const size_t record_bytes = record.ByteSizeLong();
     bytes += record_bytes;
