@@ -4,7 +4,7 @@ import random
 import struct
 
 from lab_fixture import Lab, make_put, poll_until, run_script, wait_until
-from value_faults import corrupt_value
+from value_faults import corrupt_value, find_value
 
 VALUE_BYTES = 100_000
 VALUE_COUNT = 100
@@ -24,20 +24,24 @@ def check_repair() -> bool:
         # The first replica is the owner.
         disk = lab.list_volumes("north")[0]["replicas"][0]["disk"]
         node = disk.rpartition("-")[0]
-        wait_until((lab.get_disk_directory(disk) / "cells/values/verified.tmp").exists, "the values are verified")
-        for value in values:
-            corrupt_value(lab, disk, value)
+        directory = lab.get_disk_directory(disk) / "cells/values"
+
+        def count_intact_values() -> int:
+            return sum(any(path.parent == directory for path, _ in find_value(lab, disk, value)) for value in values)
+
+        wait_until(lambda: count_intact_values() == VALUE_COUNT, "the values are applied")
         start_bytes = read_link_bytes(lab)
         assert start_bytes > VALUE_BYTES * VALUE_COUNT // 2, "the link's counters lack the mirrored values"
-
-        def count_repairs() -> int:
-            return len(lab.find_log_lines("repaired the value"))
-
+        for value in values[1:]:
+            corrupt_value(lab, disk, value)
+        # A verification that began meanwhile may have passed a value before its corruption.
+        wait_until((directory / "verified.tmp").exists, "no verification runs")
+        corrupt_value(lab, disk, values[0])
         wait_until(lambda: lab.send_request(node, "Get", {"keys": ["north/photo0"]}).code == "ok", "a value is read")
-        poll_until(lambda: count_repairs() >= VALUE_COUNT, 40)
+        poll_until(lambda: count_intact_values() == VALUE_COUNT, 40)
         link_bytes = read_link_bytes(lab) - start_bytes
-        print(f"{count_repairs()} of {VALUE_COUNT} values were repaired, and {link_bytes} bytes crossed the link")
-        return count_repairs() < VALUE_COUNT or link_bytes > VALUE_BYTES * VALUE_COUNT
+        print(f"{count_intact_values()} of {VALUE_COUNT} values are intact, and {link_bytes} bytes crossed the link")
+        return count_intact_values() < VALUE_COUNT or link_bytes > VALUE_BYTES * VALUE_COUNT
 
 
 run_script(check_repair)

@@ -67,7 +67,8 @@ CellPage override_page(CellPage base, CellPage changes) {
   return merged;
 }
 
-wire::ScanReadReply::Status get_damage_status(const DiskStore& store, VolumeId volume, const std::string& key) {
+wire::ScanReadReply::Status get_damage_status(const DiskStore& store, VolumeId volume,
+                                              const std::string& key) {
   // No repair brings back a value that has been overwritten since the snapshot.
   if (!store.has_damaged_value(volume, key)) return wire::ScanReadReply::STATUS_MISSING;
   return store.is_value_lost(volume, key) ? wire::ScanReadReply::STATUS_DAMAGED
