@@ -105,7 +105,8 @@ TEST_F(SharedBlockTest, QuietDiskRetainsEntriesAndNotPaddingInFewSegments) {
   // The retention ends with a whole segment, and two have padding.
   EXPECT_LE(log_bytes, kRetentionBytes + (3 * max_segment_bytes));
   EXPECT_LE(catalog.segment_ends.size(), (2 * kRetentionBytes / kMinSegmentBytes) + 3);
-  EXPECT_EQ(catalog.volumes.at(kVolume).runs.size(), catalog.segment_ends.size());
+  // The manifest may precede the first entry of the open segment.
+  EXPECT_LE(catalog.volumes.at(kVolume).runs.size(), catalog.segment_ends.size());
 }
 
 TEST_F(SharedBlockTest, PowerLossesDuringMergesLoseNoEntry) {
