@@ -14,7 +14,8 @@ Model-written. Found by a model-written tester of 0.3.0.
 
 The key's waiters still count in the counters' baseline. Otherwise batch work that lengthens the lock period could overload the key, and would then never yield.
 
-**What failed.** An earlier fix inferred more: a commit that started behind another for its key took no slot, if the latest three other commits were fast.
+**What failed.** A hedge waits for the locks of its own first send. Reporting that wait marked keys as contended that were not, so a commit that finds its stored outcome reports none.
+An earlier fix inferred more: a commit that started behind another for its key took no slot, if the latest three other commits were fast.
 
 | Attempt | Result in the simulator |
 |---|---|
@@ -23,7 +24,8 @@ The key's waiters still count in the counters' baseline. Otherwise batch work th
 | Count any quick commit that started alone as evidence | `SurgeTest` with one key failed 5 transactions: the first commit of a burst always starts alone. |
 | Count only commits that share no key at their start or end | All others were fast, but the script failed four of four runs on three starved CPUs. |
 
-**Result.** In the script, 44, 48 and 0% of the other commits failed before, at its three rates. Afterwards none failed, and their median was 7 to 9 ms.
+**Result.** In the script, 44, 48 and 0% of the other commits failed before, at its three rates. Afterwards none failed in four runs, and their median was 7 to 12 ms.
+In one pair of runs on a loaded machine, the key itself served 146 to 165 a second before, and 122 to 144 after. In the simulator it keeps its full rate.
 
 **Cost.** The key's surplus waits for up to three quarters of its timeout before it is refused, and holds a connection meanwhile. An owner or coordinator of 0.3.0 reports no wait, so the bug lasts until they are upgraded.
 

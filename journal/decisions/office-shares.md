@@ -22,6 +22,8 @@ In its first version nearly all batch and report cells passed. All 13 counter ce
 |---|---|
 | More than all other offices together | In a failover every office has a backlog. No other office counts with more than a flood's minimum, so floods do not excuse each other. |
 | Eight other offices in the last minute, or a named office and a refusal | One token may be the whole registry's, and a lone office's backlog may be a failover's. |
+| A verdict lasts at most 20 s | A surplus queues and is refused because it is one. A busy office that a failover had made look like a flood stayed limited for the whole repair. |
+| A lone office shares the windows of batch work, and never floods during a repair | It may be a gateway that names itself as one office. |
 | Small lookups are exempt | One agency may send nine tenths of all requests, and `LookupLimiter` ranks them. |
 | A request weighs at least the office's mean | A read's cost shows only in its reply. |
 | Eight requests suffice while counters wait | 17 aggregates a node filled the CPUs, and stayed below the minimum of 40. Other batch work ran at 0.5 of 10 commits a second, and at 9.2 with this rule. |
@@ -33,6 +35,22 @@ In its first version nearly all batch and report cells passed. All 13 counter ce
 | The four requests that the office keeps count as counters | They wait behind its own surplus, and their latency throttled all batch work. |
 | The surplus shares the windows and memory of batch work | Windows of one class shrink together, so batch work on an idle node ran at 4% of its rate. The surplus also took the memory of other offices' batch commits. It now uses those of reports. |
 | Offices take turns by request | On real processes, 43 of 79 small batch commits were refused beside commits of 10 MB. Turns now go by cost. |
+
+## On real processes
+
+`tests/known_issues/office_flood.py` on four nodes, a link of 800 Mb/s and seven shared CPUs, with the machine's load average near 80. One run each; no counter call of another office failed in any.
+
+| Flood | Other batch commits that failed: before | After | Median of other counter commits, ms: before | After |
+|---|---|---|---|---|
+| 300 Gets of 450 keys, at one node | 2 of 67 | 0 of 93 | 127 | 11 |
+| 100 Gets of 10,000 keys | 68 of 68 | 0 of 86, with a site's loss | 117 | 40 |
+| 40 Gets of 8 MiB | 63 of 63 | 0 of 77, with a site's loss | 93 | 40 |
+| 12 commits of 10,000 keys | 69 of 75 | 6 of 87 | 225 | 29 |
+
+In the last three the backup stood still before, and was 5 to 7 s behind after. The flooding office pays: in the first row it got 13,400 replies instead of 29,500.
+
+In two alternating pairs of `drill retry-storm --scenario disk`, other offices' transactions beside the flood succeeded at 69 and 93% before, and at 100% after.
+The goodput of its storm, in which all offices misbehave, was 225 and 43 a second before, and 72 and 24 after. That is within its known spread, and was not examined further.
 
 ## Shared resources
 

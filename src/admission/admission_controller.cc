@@ -42,8 +42,9 @@ constexpr Duration kTransferDrainTime = 500ms;
 
 // The windows of one class shrink together on all nodes, so a surplus among batch work would slow all of
 // that.
+// A lone office, which may be a gateway of many, must not yield to batch work.
 WorkClass choose_window_class(WorkClass priority, const OfficeShares::Claim& claim) {
-  return claim.is_surplus ? WorkClass::kReport : priority;
+  return claim.is_surplus && !claim.is_alone ? WorkClass::kReport : priority;
 }
 
 }  // namespace
@@ -351,7 +352,8 @@ void AdmissionController::adjust(Duration elapsed) {
   lookup_limiter_.adjust(elapsed, must_lookups_yield && do_reads_compete());
   adjust_retry_delay(elapsed);
   office_shares_.adjust({.are_counters_waiting = load_.must_background_work_yield(),
-                         .are_counters_refused = is_refusing_counters()},
+                         .are_counters_refused = is_refusing_counters(),
+                         .has_repair = load_.find_repair_rate().has_value()},
                         runtime_.now());
   release_stalled_writes();
   turn_.adjust();

@@ -42,7 +42,7 @@ class AdmissionController {
     ~Ticket() { release(); }
     // That of the request, or batch for the surplus of an office.
     [[nodiscard]] WorkClass get_priority() const { return priority_; }
-    // Whose windows and memory it uses: those of its priority, or of reports for a surplus.
+    // Whose windows and memory it uses: those of its priority, or usually of reports for a surplus.
     [[nodiscard]] WorkClass get_window_class() const { return window_class_; }
     // Adds to the request's cost: before the start what the request shows, and later what it turns out to
     // need.

@@ -22,9 +22,16 @@ constexpr double kSampleWeight = 0.125;
 // A flood ends, and an idle office is forgotten, this long after the last sign of it. It exceeds the retry
 // delay of a refusal.
 constexpr Duration kFloodRetention = 2 * kSlowTimeConstant;
+// A surplus waits and is refused because it is one, and so would prolong a mistaken verdict for ever. After
+// this time the office runs at counter priority again, until that shows a flood.
+constexpr Duration kMaxFloodDuration = 20s;
 constexpr Duration kWriterRetention = 60s;
 
 double compute_weight(double cost) { return std::clamp<double>(cost, kMinWeight, kMaxWeight); }
+
+void extend_flood(OfficeShares::Office& office, Time now) {
+  office.flood_end_time = std::min(now + kFloodRetention, office.flood_start_time + kMaxFloodDuration);
+}
 
 }  // namespace
 
@@ -41,12 +48,13 @@ bool OfficeShares::has_many_writers(Time now) const {
 bool OfficeShares::has_flood_evidence(const Office& office, const Request& request, Time now) const {
   const bool is_flooding = now < office.flood_end_time;
   const bool is_congested = is_flooding || congestion_.are_counters_waiting;
-  if (office.weight <= kMinFloodWeight && (!is_congested || office.request_count < kMinCongestedCount))
+  const Usage& usage = is_flooding ? office.usage : office.counter_usage;
+  if (usage.weight <= kMinFloodWeight && (!is_congested || usage.request_count < kMinCongestedCount))
     return false;
-  if (office.weight <= capped_total_weight_ - std::min(office.weight, kMinFloodWeight)) return false;
+  if (usage.weight <= capped_total_weight_ - std::min(office.usage.weight, kMinFloodWeight)) return false;
   // A lone office's backlog may be that of a failover. A refusal proves an overload.
   return is_flooding || has_many_writers(now) ||
-         (request.is_office_named && congestion_.are_counters_refused);
+         (request.is_office_named && congestion_.are_counters_refused && !congestion_.has_repair);
 }
 
 OfficeShares::Claim OfficeShares::add_claim(const Request& request, Time now) {
@@ -57,22 +65,27 @@ OfficeShares::Claim OfficeShares::add_claim(const Request& request, Time now) {
   if (!request.is_lookup) record_writer(office_hash, now);
   // One agency may send most of a node's requests, and LookupLimiter ranks its small ones.
   if (request.is_lookup && office.mean_weight < 2 * kMinWeight) return {&office};
-  if (has_flood_evidence(office, request, now)) office.flood_end_time = now + kFloodRetention;
-  const bool is_flooding = now < office.flood_end_time;
-  return {
-      .office = &office,
-      .is_flooding = is_flooding,
-      .is_surplus = is_flooding && office.counter_weight + compute_weight(office.mean_weight) > kKeptWeight};
+  if (has_flood_evidence(office, request, now)) {
+    if (now >= office.flood_end_time) office.flood_start_time = now;
+    extend_flood(office, now);
+  }
+  if (now >= office.flood_end_time) return {&office};
+  return {.office = &office,
+          .is_flooding = true,
+          .is_surplus = office.counter_usage.weight + compute_weight(office.mean_weight) > kKeptWeight,
+          .is_alone = !has_many_writers(now)};
 }
 
 void OfficeShares::add_request(const Claim& claim, int count) {
   Office& office = *claim.office;
-  const int weight = count * claim.weight;
-  office.request_count += count;
-  capped_total_weight_ -= std::min(office.weight, kMinFloodWeight);
-  office.weight += weight;
-  capped_total_weight_ += std::min(office.weight, kMinFloodWeight);
-  if (!claim.is_surplus) office.counter_weight += weight;
+  const auto add_to_usage = [&](Usage& usage) {
+    usage.weight += count * claim.weight;
+    usage.request_count += count;
+  };
+  capped_total_weight_ -= std::min(office.usage.weight, kMinFloodWeight);
+  add_to_usage(office.usage);
+  capped_total_weight_ += std::min(office.usage.weight, kMinFloodWeight);
+  if (!claim.is_surplus) add_to_usage(office.counter_usage);
 }
 
 void OfficeShares::start_request(Claim& claim, double cost) {
@@ -91,7 +104,7 @@ void OfficeShares::remove_claim(Claim& claim, std::optional<double> cost) {
 }
 
 void OfficeShares::record_refusal(const Claim& claim, Time now) {
-  if (claim.is_surplus) claim.office->flood_end_time = now + kFloodRetention;
+  if (claim.is_surplus) extend_flood(*claim.office, now);
 }
 
 void OfficeShares::adjust(const Congestion& congestion, Time now) {

@@ -17,13 +17,19 @@ namespace twinstore {
 // are more than its counters explain. journal/decisions/office-shares.md has the measurements.
 class OfficeShares {
  public:
-  struct Office {
-    // Of its requests in progress, and of those among them that are no surplus.
+  // Of requests in progress.
+  struct Usage {
     int weight = 0;
-    int counter_weight = 0;
     int request_count = 0;
+  };
+
+  struct Office {
+    Usage usage;
+    // Without the surplus.
+    Usage counter_usage;
     // Of its recent requests, because a read's cost shows only in its reply.
     double mean_weight = 0;
+    Time flood_start_time{};
     Time flood_end_time = Time::min();
     Time request_time{};
     // The Claims that point to it.
@@ -36,6 +42,8 @@ class OfficeShares {
     // The office floods. The request's wait then says nothing about other offices, even if it is no surplus.
     bool is_flooding = false;
     bool is_surplus = false;
+    // With `is_flooding`: few other offices use this node, so the office may stand for many.
+    bool is_alone = false;
     // 0 until start_request().
     int weight = 0;
   };
@@ -53,6 +61,8 @@ class OfficeShares {
     bool are_counters_waiting = false;
     // By this node.
     bool are_counters_refused = false;
+    // Batch work then gets no more than the repair.
+    bool has_repair = false;
   };
 
   // End each with remove_claim().

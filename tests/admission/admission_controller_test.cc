@@ -318,8 +318,10 @@ TEST_P(AdmissionTest, IS7FloodOfOneNamedOfficePausesNoBatchWork) {
   set_queueing(3000, 1000, 100ms);
   runtime.run_for(5s);
   start_clients(batch, 3);
-  EXPECT_GT(measure_concurrency(batch, 20s), 0.95 * 3);
-  EXPECT_GT(second.admission.get_counts(WorkClass::kBatch).succeeded_count, 20 * 900);
+  EXPECT_GT(measure_concurrency(batch, 15s), 0.95 * 3);
+  EXPECT_GT(second.admission.get_counts(WorkClass::kBatch).succeeded_count, 15 * 900);
+  // The node must prove the flood again at intervals.
+  EXPECT_GT(measure_concurrency(batch, 60s), 0.8 * 3);
 }
 
 TEST_P(AdmissionTest, IS7FloodOfOneTokenAmongManyOfficesPausesNoBatchWork) {
@@ -340,6 +342,34 @@ TEST_P(AdmissionTest, OfficeHasCounterPriorityAgainAfterItsFlood) {
   runtime.run_for(5s);
   for (int index = 0; index < 20; ++index) queue_counter("large", RequestKind::kRead);
   EXPECT_EQ(second.admission.get_counts(WorkClass::kBatch).active_count, 0);
+}
+
+TEST_P(AdmissionTest, BurstOfABusyOfficeDoesNotLimitItForAWholeRepair) {
+  second.load.get_own_load().set_is_fetching(true);
+  repeat_task(50ms, [this] {
+    send_counter({.office = fmt::format("office{}", runtime.generate_random() % 8)},
+                 [](const TicketPointer&) {});
+  });
+  counters_per_second = 1000;
+  runtime.run_for(5s);
+  get_counter_latency = [] { return 500ms; };
+  runtime.run_for(500ms);
+  get_counter_latency = [] { return 20ms; };
+  runtime.run_for(5s);
+  ASSERT_GT(std::exchange(refused_counter_count, 0), 0);
+  runtime.run_for(20s);
+  refused_counter_count = 0;
+  runtime.run_for(20s);
+  EXPECT_EQ(refused_counter_count, 0);
+}
+
+TEST_P(AdmissionTest, LoneOfficeKeepsCounterPriorityDuringARepair) {
+  second.load.get_own_load().set_is_fetching(true);
+  are_offices_named = true;
+  set_queueing(3000, 1000, 100ms);
+  runtime.run_for(10s);
+  EXPECT_GT(refused_counter_count, 0);
+  EXPECT_EQ(second.admission.get_counts(WorkClass::kBatch).admitted_count, 0);
 }
 
 TEST_P(AdmissionTest, OfficesTakeTurnsInAFullWindow) {
