@@ -15,6 +15,8 @@ constexpr Duration kOfferInterval = 1s;
 constexpr size_t kPageBytes = 256 << 10;
 // Each takes one read of the disk.
 constexpr int kPageRecordCount = 256;
+// A shorter log is read whatever the volume's measured size, which may be outdated.
+constexpr uint64_t kMinComparisonBytes = 1 << 20;
 // The scan may be a report, and the transfer must finish before the last holder restarts.
 constexpr WorkClass kWorkClass = WorkClass::kBatch;
 
@@ -41,6 +43,20 @@ std::vector<std::string> list_written_keys(const std::vector<LogEntry>& entries,
                    });
   }
   return {keys.lower_bound(start_key), keys.end()};
+}
+
+// Whether the entries after `entries`, through `end_index`, probably have more bytes than a comparison reads.
+// That reads the volume twice, without its large values.
+bool is_comparison_cheaper(const Replica& replica, const std::vector<LogEntry>& entries, LogIndex end_index) {
+  const std::shared_ptr<const DiskUsage> usage = replica.get_disk().store.get_health().usage;
+  const VolumeId volume = replica.get_volume();
+  if (usage == nullptr || !usage->volume_bytes.contains(volume)) return false;
+  const uint64_t volume_bytes = usage->volume_bytes.at(volume);
+  const uint64_t value_bytes = usage->value_bytes.contains(volume) ? usage->value_bytes.at(volume) : 0;
+  uint64_t entry_bytes = 0;
+  for (const LogEntry& entry : entries) entry_bytes += entry.payload->size();
+  return entry_bytes / entries.size() * (end_index - entries.back().index) >
+         kMinComparisonBytes + (2 * (volume_bytes - std::min(volume_bytes, value_bytes)));
 }
 
 }  // namespace
@@ -192,7 +208,7 @@ SnapshotSender::Comparison* SnapshotSender::find_comparison(const PendingPage& p
 
 // The entries come first, because the log may be trimmed while the records are compared.
 void SnapshotSender::start_comparison(PendingPage& pending) {
-  TWINSTORE_PROBE("snapshot.log_is_trimmed");
+  TWINSTORE_PROBE("snapshot.compare_records");
   if (snapshots_.find_snapshot(pending.transfer.snapshot_id()) == nullptr) return;
   const LogIndex index = replica_.get_applied().index;
   const LogIndex receiver_index = pending.transfer.request().index();
@@ -246,7 +262,8 @@ void SnapshotSender::list_logged_keys(const PagePointer& pending) {
   const LogIndex comparison_index = cursor.comparison_index();
   const LogIndex end_index = comparison_index != 0 ? comparison_index : pending->transfer.request().index();
   auto list_keys = [this, pending, comparison_index, end_index](const std::vector<LogEntry>& entries) {
-    if (entries.empty() && comparison_index == 0) return start_comparison(*pending);
+    if (comparison_index == 0 && (entries.empty() || is_comparison_cheaper(replica_, entries, end_index)))
+      return start_comparison(*pending);
     if (entries.empty()) {
       // Without offers, the receiver abandons its capture, and later makes a new one.
       Offers& offers = offers_[pending->transfer.snapshot_id()];

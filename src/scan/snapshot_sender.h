@@ -12,8 +12,9 @@ inline constexpr Duration kSnapshotOfferTimeout = 5s;
 //
 // The receiver captures its records at index I. They differ from the snapshot only in the records that this
 // copy keeps beside its own capture, and in those that the log has written between that capture and I. So a
-// transfer costs as much as the writes since the pin, whatever the volume's size. Once the log is trimmed
-// past the capture, this copy compares the snapshot with its current records instead, which reads both.
+// transfer costs as much as the writes since the pin, whatever the volume's size. If that log is trimmed,
+// or longer than the volume, this copy compares the snapshot with its current records instead, which reads
+// both.
 class SnapshotSender {
  public:
   SnapshotSender(const NodeContext& node, Replica& replica, const SnapshotSet& snapshots,

@@ -176,6 +176,34 @@ TEST_F(SnapshotOfferTest, StatusIsHealthyOnlyOnceAReturnedSiteHasTheSnapshots) {
     EXPECT_EQ(read_page(requests[index]).value().records(0).value().text(), std::to_string(index));
 }
 
+TEST_F(SnapshotOfferTest, TransferDoesNotReadALogThatIsLongerThanTheVolume) {
+  constexpr int kWriteCount = 400;
+  start_cluster({.copies_per_site = 1, .scrub_interval = 24h});
+  // Only a disk with a capacity measures its volumes.
+  for (Disk& disk : get_cluster().get_disks()) disk.set_capacity(uint64_t{1} << 30);
+  Client& client = get_cluster().add_client(kNorth);
+  v1::ScanRequest request;
+  const auto read_page = [&] {
+    return get_scenario().wait_for_call<v1::ScanResponse>([&](auto done) {
+      client.scan(request, {.priority = WorkClass::kBatch, .timeout = 10s}, std::move(done));
+    });
+  };
+  ASSERT_TRUE(put_text("old"));
+  request.set_prefix("north/");
+  request.set_partition_count(1);
+  request.set_page_token(read_page().value().partition_tokens(0));
+  request.clear_partition_count();
+  for (int index = 0; index < kWriteCount; ++index) ASSERT_TRUE(put_text(fmt::format("{:.<20000}", index)));
+  const auto page_count =
+      count_messages([](const Message& message) { return message.snapshot_transfer().has_page(); });
+  restart({get_south_member()});
+  run_for(10s);
+  EXPECT_LT(*page_count, 8);
+  cut_power(get_cluster().list_nodes(kNorth));
+  run_for(5s);
+  EXPECT_EQ(read_page().value().records(0).value().text(), "old");
+}
+
 TEST_F(SnapshotOfferTest, LeasesOfAFailoverDoNotGrowWithTheVolumes) {
   constexpr int kPartitionCount = 64;
   start_cluster(
