@@ -21,6 +21,9 @@ A verdict of a scrub, a salvage and a replaced base drop the snapshots. One that
 A model-written tester found two gaps in the first version. A suspended node's disks are down in the map, so it was not asked. And a node that had restarted since the move did not know the former owner.
 Such a node now asks all nodes, for tokens from before its first map and volumes whose configuration has changed since. `MovedOwnerScanTest` covers both.
 
+**Open.** The tester also moved a volume back to its former owner after the logs were trimmed. That copy replaces its base, and so aborts the scan: 6 of 957 under drains and splits, and none of 808 under splits alone.
+Keeping the snapshots needs the store to serve a dropped generation, which was not tried. `RebuiltFormerOwnerIsExpectedToLoseItsSnapshot` shows it.
+
 ## Memory
 
 A snapshot copies the writes in its range that the store does not have yet: up to 13 MiB beside large commits.

@@ -117,41 +117,64 @@ TEST_P(OwnerScanTest, FailoverAbortsOnlyAScanWhoseEarlierPagesHaveChanged) {
   EXPECT_THAT(read_texts(unchanged_token), ElementsAre("old", "old"));
 }
 
-// A suspension needs a second copy in each site.
-using MovedOwnerScanTest = ScenarioTest;
+// The first page is read, its record is overwritten, and the owner is suspended.
+class MovedOwnerScanTest : public ScenarioTest {
+ protected:
+  void SetUp() override {
+    start_cluster({.copies_per_site = 2,
+                   .scrub_interval = 2400h,
+                   .disk = {.trim_probability = 1, .full_trim_probability = 1}});
+    for (const char* key : {"north/a", "north/b"}) ASSERT_TRUE(put_text("old", key));
+    owner_ = get_owner();
+    gateway_ = get_south_member();
+    client_ = &get_cluster().add_client(kSouth, {gateway_}, {.route_to_owners = false});
+    request_.set_prefix("north/");
+    request_.set_limit(1);
+    request_.set_page_token(read_page().value().next_page_token());
+    for (const char* key : {"north/a", "north/b"}) ASSERT_TRUE(put_text("new", key));
+    set_suspended(true);
+    ASSERT_TRUE(
+        wait_until([&] { return get_cluster().get_map().get_disk(owner_).state() != wire::DISK_STATE_UP; }));
+  }
+
+  Result<v1::ScanResponse> read_page() {
+    return get_scenario().wait_for_call<v1::ScanResponse>(
+        [&](auto done) { client_->scan(request_, {}, done); });
+  }
+
+  void set_suspended(bool is_suspended) {
+    v1::SetSuspendedRequest request;
+    request.set_node(get_cluster().get_map().get_node(owner_).name());
+    request.set_is_suspended(is_suspended);
+    ASSERT_TRUE(get_scenario().wait_for_call<v1::ChangeResponse>(
+        [&](auto done) { client_->call_admin<v1::ChangeResponse>("SetSuspended", request, {}, done); }));
+  }
+
+  DiskId owner_ = 0;
+  NodeId gateway_ = 0;
+  Client* client_ = nullptr;
+  v1::ScanRequest request_;
+};
 
 TEST_F(MovedOwnerScanTest, SuspendedOwnerServesItsSnapshotAlsoThroughARestartedNode) {
-  start_cluster({.copies_per_site = 2, .scrub_interval = 2400h});
-  for (const char* key : {"north/a", "north/b"}) ASSERT_TRUE(put_text("old", key));
-  const DiskId owner = get_owner();
-  const NodeId gateway = get_south_member();
-  Client& client = get_cluster().add_client(kSouth, {gateway}, {.route_to_owners = false});
-  v1::ScanRequest request;
-  request.set_prefix("north/");
-  request.set_limit(1);
-  const auto read_page = [&] {
-    return get_scenario().wait_for_call<v1::ScanResponse>([&](auto done) { client.scan(request, {}, done); });
-  };
-  request.set_page_token(read_page().value().next_page_token());
-  for (const char* key : {"north/a", "north/b"}) ASSERT_TRUE(put_text("new", key));
-  const auto set_suspended = [&](bool is_suspended) {
-    v1::SetSuspendedRequest suspension;
-    suspension.set_node(get_cluster().get_map().get_node(owner).name());
-    suspension.set_is_suspended(is_suspended);
-    ASSERT_TRUE(get_scenario().wait_for_call<v1::ChangeResponse>(
-        [&](auto done) { client.call_admin<v1::ChangeResponse>("SetSuspended", suspension, {}, done); }));
-  };
-  set_suspended(true);
-  ASSERT_TRUE(
-      wait_until([&] { return get_cluster().get_map().get_disk(owner).state() != wire::DISK_STATE_UP; }));
   for (const bool is_restarted : {false, true}) {
-    if (is_restarted) restart({gateway});
+    if (is_restarted) restart({gateway_});
     run_for(5s);
     const Result<v1::ScanResponse> page = read_page();
     ASSERT_TRUE(page) << is_restarted << ": " << page.error().message;
     EXPECT_EQ(page->records(0).value().text(), "old");
   }
   set_suspended(false);
+}
+
+// K30: the former owner replaces its base, because the others have trimmed the entries that it missed.
+TEST_F(MovedOwnerScanTest, RebuiltFormerOwnerIsExpectedToLoseItsSnapshot) {
+  for (int count = 0; count < 10; ++count, run_for(1s)) ASSERT_TRUE(put_text("newer", "north/a"));
+  ASSERT_TRUE(read_page());
+  set_suspended(false);
+  ASSERT_TRUE(wait_until([&] { return is_in_sync(owner_); }));
+  ASSERT_FALSE(read_page()) << "the bug is fixed: require the page";
+  GTEST_SKIP() << "expected failure: a copy drops its owner snapshots when it replaces its base";
 }
 
 TEST_P(OwnerScanTest, TokenExpiresAMinuteAfterItsPage) {
