@@ -24,6 +24,11 @@ int64_t count_cells(const VolumeCells& volume, const std::string& key, const std
   });
 }
 
+bool contains_cell(const CellTable& table, const std::string& key, const std::string& value) {
+  return std::ranges::any_of(table.get_volumes(),
+                             [&](const auto& entry) { return count_cells(*entry.second, key, value) > 0; });
+}
+
 }  // namespace
 
 CellAlterer::CellAlterer(Scenario& scenario)
@@ -70,10 +75,8 @@ void CellAlterer::try_to_alter_cell() {
 
 bool CellAlterer::holds_altered_cell(DiskId id) const {
   const Disk& disk = cluster_.get_disk(id);
-  const CellTable& table = disk.is_open() ? disk.get_visible_cells() : disk.get_image().cells;
-  return std::ranges::any_of(table.get_volumes(), [&](const auto& entry) {
-    return count_cells(*entry.second, key_, altered_cell_) > 0;
-  });
+  return contains_cell(disk.is_open() ? disk.get_visible_cells() : disk.get_image().cells, key_,
+                       altered_cell_);
 }
 
 void CellAlterer::read_record() {
@@ -112,6 +115,13 @@ std::vector<DiskId> CellAlterer::list_wrong_members() const {
 }
 
 void CellAlterer::repair_copies() {
+  // The first alteration is only in memory. A later restart would undo it, and the copies would differ again.
+  for (const Disk& disk : cluster_.get_disks()) {
+    if (!holds_altered_cell(disk.get_id()) || contains_cell(disk.get_image().cells, key_, altered_cell_))
+      continue;
+    cluster_.crash(disk.get_machine().get_id());
+    cluster_.start(disk.get_machine().get_id());
+  }
   const auto repair_step = [&] {
     if (!cluster_.is_fully_redundant()) return false;
     const std::vector<DiskId> disks = list_wrong_members();

@@ -107,7 +107,12 @@ TEST_F(SegmentCompactionTest, DamagedSegmentIsReportedAndNotReplaced) {
   restart_process();
   run_loop_for(100ms);
   const std::filesystem::path path = find_files(get_disk_path("log"), ".segment").at(1);
-  flip_bit(path, 100'000);
+  // A fixed offset could be in the padding after a frame.
+  const std::string bytes = read_file(path).value();
+  size_t offset = std::string::npos;
+  for (LogIndex index = 1; index <= kEntryCount && offset == std::string::npos; ++index)
+    offset = bytes.find(*create_payload(index), 100'000);
+  flip_bit(path, offset);
   const std::string damaged_bytes = read_file(path).value();
   get_store().write({.space = {kAppliedVolume, 0}, .header = "header", .applied_index = kEntryCount}, [] {});
   EXPECT_THAT(wait_for_failure(), testing::HasSubstr("corrupt data"));
