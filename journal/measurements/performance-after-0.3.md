@@ -52,3 +52,17 @@ The highest rate has the first table's command, on a machine whose disk was fast
 | The rebuild with 12 nodes, one run with seed 21 | | 29.3 s; p99 of 17.9 ms, or 1.63x |
 
 So without the pacing, the early refusal of outdated conditions gains about 2% here.
+
+## Aligned log frames, lasting snapshots and the transfers' window
+
+The first table's command with a start rate of 18,000, and then the rebuild with seed 33. The host stole CPU time in the third pair: 254 and 449 s, against under 14 s. 8ac522a5 lacks the later changes of admission, and neither build has a renewed profile.
+
+| | 79dd4b22 | 8ac522a5 |
+|---|---|---|
+| Highest rate, tx/s | 7,174; 14,793; 6,807 | 11,452; 13,829; 6,179 |
+| CPU per transaction at 15,800 tx/s, us, second pair | 788 | 783 |
+| Device bytes per transaction there, kB | 26.6 | 26.6 |
+| Rebuild, s | 29.7; 29.6; 31.4 | 29.7; 29.7; 33.1 |
+| Its p99 against healthy | 1.53; 1.37; 1.49 | 1.49; 1.42; 3.08 |
+
+No cost is measurable, but the highest rate varied by a factor of two within each version, so only a large one would show.
