@@ -27,7 +27,10 @@ Model-written. Found by a model-written tester. A regression of the [LD1](bug-LD
 Ignoring the answers of syncing copies was rejected: their rebuild waits for the verdict, which would wait for the rebuild.
 The map does not record which volumes an emptied disk had. So any disk whose earlier data was never declared lost delays the verdict while it receives its first copy of the volume, and the rebuild then needs an operator.
 
-**Limits.** A disk tracks at most 65,536 damaged values. With more lost ones, no rebuild from it finishes until some are overwritten. The search omits log entries of disk format 2.
+**More lost values than a disk tracks.** A full set of 65,536 ignored further findings, so those got no verdict, and no rebuild from the disk finished. A read's finding now displaces the value that was marked as lost first; a later read of that one asks again.
+The verifier's findings displace nothing, or each of its passes would request the next. On a lab with 67,000 lost values, the rebuild had not finished after 340 s before the fix, and took about 60 s with it. `DamagedValueSetTest` covers the rule.
+
+**Limits.** The search omits log entries of disk format 2.
 
 **Tests.** `ValueDamageTest.NoPlaceholderIsExportedWhileAnotherCopyMayHaveTheValue`, `IntactValueFinderTest`, and `PendingRepairPlanningTest` for the controller's rule.
 In `tests/regression/`: `rebuild_keeps_only_intact_value.py`, `value_in_syncing_log_is_reported_lost.py` and `emptied_disk_keeps_value_repairable.py`.

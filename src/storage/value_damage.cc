@@ -29,7 +29,9 @@ bool DamagedValueSet::try_add_finding(const ValueFinding& finding, bool is_await
   if (removal_count && *removal_count != removal_count_) return false;
   if (entries_.size() >= (is_awaited ? 2 : 1) * kMaxEntryCount && !entries_.contains(value)) {
     is_audit_requested_ = true;
-    return true;
+    if (!is_awaited || lost_values_.empty()) return true;
+    // An export needs a verdict on each value in turn. The next read of the forgotten one asks again.
+    erase_entry(DamagedValue(lost_values_.begin()->second));
   }
   const auto [item, is_new] = entries_.try_emplace(value, Entry{.finding_time = now});
   Entry& entry = item->second;
@@ -52,14 +54,20 @@ void DamagedValueSet::set_due_time(const DamagedValue& value, Entry& entry,
   schedule_.emplace(due_time, value);
 }
 
-void DamagedValueSet::remove_value(const DamagedValue& value) {
-  const std::lock_guard lock(mutex_);
-  if (const auto removed = entries_.extract(value)) schedule_.erase({removed.mapped().due_time, value});
+void DamagedValueSet::erase_entry(const DamagedValue& value) {
+  const auto removed = entries_.extract(value);
+  if (!removed) return;
+  schedule_.erase({removed.mapped().due_time, value});
   if (const auto found = unrepaired_values_.find(value.volume); found != unrepaired_values_.end()) {
     found->second.erase(value);
     if (found->second.empty()) unrepaired_values_.erase(found);
   }
-  lost_values_.erase(value);
+  lost_values_.erase(removed.mapped().loss_number);
+}
+
+void DamagedValueSet::remove_value(const DamagedValue& value) {
+  const std::lock_guard lock(mutex_);
+  erase_entry(value);
   ++removal_count_;
 }
 
@@ -70,7 +78,9 @@ uint64_t DamagedValueSet::get_removal_count() const {
 
 void DamagedValueSet::mark_value_lost(const DamagedValue& value) {
   const std::lock_guard lock(mutex_);
-  if (entries_.contains(value)) lost_values_.insert(value);
+  const auto entry = entries_.find(value);
+  if (entry == entries_.end() || entry->second.loss_number != 0) return;
+  lost_values_[entry->second.loss_number = ++last_loss_number_] = value;
 }
 
 // An entry for an overwritten version of `key` may remain beside that of the current version.
@@ -79,7 +89,7 @@ bool DamagedValueSet::is_value_lost(VolumeId volume, const std::string& key) con
   const auto first = entries_.lower_bound({volume, key, 0});
   const auto end = entries_.upper_bound({volume, key, UINT64_MAX});
   return first != end &&
-         std::all_of(first, end, [&](const auto& entry) { return lost_values_.contains(entry.first); });
+         std::all_of(first, end, [](const auto& entry) { return entry.second.loss_number != 0; });
 }
 
 bool DamagedValueSet::has_pending_repairs() const {

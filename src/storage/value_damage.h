@@ -29,7 +29,7 @@ class DamagedValueSet {
   // The caller excludes a concurrent repair. A full set ignores the finding.
   void add_finding(const ValueFinding& finding);
   // Returns false and adds nothing if get_removal_count() differs from `removal_count`. With `is_awaited`, a
-  // read needs the value, and the set's capacity is larger.
+  // read needs the value, the set's capacity is larger, and it forgets a lost value to make room.
   bool try_add_finding(const ValueFinding& finding, bool is_awaited, std::optional<uint64_t> removal_count);
   void remove_value(const DamagedValue& value);
   // The number of calls of remove_value().
@@ -68,9 +68,12 @@ class DamagedValueSet {
     // Its key in `schedule_`.
     SteadyClock::time_point due_time{};
     Duration retry_delay{};
+    // Orders the marks; 0 unless it is marked as lost.
+    uint64_t loss_number = 0;
   };
 
-  // Requires `mutex_`.
+  // These require `mutex_`.
+  void erase_entry(const DamagedValue& value);
   void set_due_time(const DamagedValue& value, Entry& entry, SteadyClock::time_point due_time);
 
   mutable std::mutex mutex_;
@@ -80,8 +83,9 @@ class DamagedValueSet {
   DamagedValue cycle_position_;
   // The entries that take_due_repairs() has returned again after kValueRepairTimeout.
   std::map<VolumeId, std::set<DamagedValue>> unrepaired_values_;
-  // A subset of the keys of `entries_`.
-  std::set<DamagedValue> lost_values_;
+  // The entries that are marked as lost, by their `loss_number`.
+  std::map<uint64_t, DamagedValue> lost_values_;
+  uint64_t last_loss_number_ = 0;
   uint64_t removal_count_ = 0;
   bool is_audit_requested_ = false;
   bool has_recent_damage_ = false;
