@@ -106,7 +106,10 @@ void FeedWorkload::require_stored_records(const Feed& feed) {
     };
     if (!scenario_.require_by_polling("a key of a feed cannot be read", try_to_read, kFailoverTimeout))
       return;
-    if (stored->records(0).SerializeAsString() == record.SerializeAsString()) continue;
+    // A delayed request may have committed after the last page.
+    if (stored->records(0).SerializeAsString() == record.SerializeAsString() ||
+        stored->records(0).version() > std::max(feed.model.complete_version, record.version()))
+      continue;
     world_.report_violation("feed: the last change gives {{{:.200}}}, and the stored record is {{{:.200}}}",
                             record.ShortDebugString(), stored->records(0).ShortDebugString());
   }

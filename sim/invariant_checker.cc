@@ -299,6 +299,17 @@ std::vector<LoggedCommit> InvariantChecker::list_commits() const {
   return commits;
 }
 
+KeyVersions InvariantChecker::list_logged_versions() const {
+  KeyVersions versions;
+  for (const auto& [id, logged] : records_) {
+    for (const wire::CommitRecord::Part& part : logged.record.parts()) {
+      for (const RecordOperation& operation : decode_operations(part.mutations()))
+        versions[std::string(operation.key)].insert(id.second);
+    }
+  }
+  return versions;
+}
+
 std::optional<VolumeId> InvariantChecker::find_volume_with_undecided_attempt() const {
   if (!last_query_ || world_.now() - last_query_->second > kMaxQueryInterval) return std::nullopt;
   return last_query_->first;

@@ -23,6 +23,8 @@ struct LoggedCommit {
   std::vector<v1::Mutation> mutations;
 };
 
+using KeyVersions = std::map<std::string, std::set<Timestamp>>;
+
 // Compares what the processes claim with what the disks really hold, and reports differences to the world.
 // docs/simulation.md lists the checks.
 class InvariantChecker : public DiskObserver {
@@ -49,6 +51,9 @@ class InvariantChecker : public DiskObserver {
 
   // The records that have committed or still may.
   [[nodiscard]] std::vector<LoggedCommit> list_commits() const;
+  // The versions of every record that a disk has synced, by key. A salvage may revive one that never
+  // committed.
+  [[nodiscard]] KeyVersions list_logged_versions() const;
   // One whose owner has recently asked a commit log for a decision.
   [[nodiscard]] std::optional<VolumeId> find_volume_with_undecided_attempt() const;
 

@@ -41,15 +41,6 @@ void crash_random_nodes(Cluster& cluster) {
   }
 }
 
-// The versions with which each key was written, or may have been.
-std::map<std::string, std::set<Timestamp>> list_versions(const std::vector<LoggedCommit>& commits) {
-  std::map<std::string, std::set<Timestamp>> versions;
-  for (const LoggedCommit& commit : commits) {
-    for (const v1::Mutation& mutation : commit.mutations) versions[mutation.key()].insert(commit.version);
-  }
-  return versions;
-}
-
 std::map<std::string, Timestamp> find_last_acknowledged_versions(const History& history) {
   std::map<std::string, Timestamp> versions;
   for (const Operation& operation : history.get_operations()) {
@@ -61,9 +52,8 @@ std::map<std::string, Timestamp> find_last_acknowledged_versions(const History& 
   return versions;
 }
 
-std::vector<std::string> list_intact_keys(Scenario& scenario, const std::vector<LoggedCommit>& commits) {
+std::vector<std::string> list_intact_keys(Scenario& scenario, KeyVersions versions) {
   const ClusterMap& map = scenario.get_cluster().get_map();
-  std::map<std::string, std::set<Timestamp>> versions = list_versions(commits);
   std::map<std::string, Timestamp> acknowledged = find_last_acknowledged_versions(scenario.get_history());
   const auto is_affected = [&](const std::string& key) {
     const auto has_write_in = [&](const wire::VolumeInfo& volume) {
@@ -103,7 +93,7 @@ void lose_last_site(Scenario& scenario) {
 
 std::vector<std::string> salvage_volumes(Scenario& scenario) {
   Cluster& cluster = scenario.get_cluster();
-  const std::vector<LoggedCommit> commits = cluster.get_checker().list_commits();
+  const KeyVersions versions = cluster.get_checker().list_logged_versions();
   // The volumes then restart without the lost writes, and state no period.
   const bool is_period_unknown = has_forced_recovery_lost_data(cluster.get_map());
   cluster.get_checker().accept_loss();
@@ -123,7 +113,7 @@ std::vector<std::string> salvage_volumes(Scenario& scenario) {
     return scenario.get_world().run_until([&] { return cluster.is_fully_redundant(); }, kRoundInterval);
   };
   scenario.require_by_polling("the salvage did not restore redundancy", run_round, 2 * kRecoveryTimeout);
-  return is_period_unknown ? std::vector<std::string>() : list_intact_keys(scenario, commits);
+  return is_period_unknown ? std::vector<std::string>() : list_intact_keys(scenario, versions);
 }
 
 }  // namespace twinstore::sim

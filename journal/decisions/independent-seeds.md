@@ -15,13 +15,13 @@ The other mechanisms followed remainders of the seed, so some never met: three w
 | New keyspaces | Transfers between new and old accounts, so a scan that omits the keyspace does not balance. | Using them in the main workload, for which a refusal is a violation. A recovery may lose a keyspace. |
 | An altered cell | It has a key outside the history. Reads must be right once every wrong copy is outvoted, and the runbook must end the mismatch. | Altering the workload's keys, whose wrong values are allowed until the scrub. |
 
-**What the first 5,000 seeds found.**
+**What the first 9,000 seeds found.**
 
 | Find | Kind |
 |---|---|
 | [CH9](../bugs/bug-CH9-partial-copies-stop-the-controller.md), [LD14](../bugs/bug-LD14-second-recovery-reuses-epochs.md) | Bugs of forced recoveries |
 | With two wrong copies of four, the runbook's "replace the wrong copy" never ends, because each is rebuilt from the other. | The runbook now stops both first. |
 | After a forced recovery, a lost keyspace without writes, or one destroyed disk group, can need `accept-loss` although nothing was lost. | As designed: an empty or missing copy is no evidence. The seeds then check the salvage. |
-| Outcome cells are in the logs and not in feeds. Volume ids return after a recovery. A trimmed log expires every slow feed. Removed witnesses cannot fail as well. | Errors of the new checks |
+| Outcome cells are in the logs and not in feeds. Volume ids return after a recovery. A trimmed log expires every slow feed. Removed witnesses cannot fail as well. A salvage may revive a record of unknown outcome that the lost site had superseded. | Errors of the new checks |
 
 **Still missing.** A restore of all keys cannot run beside the history checker. A recovery never loses an added node, because the simulator has already started its process. Random disks have no sizes, and no values are damaged.
