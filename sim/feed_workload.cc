@@ -71,7 +71,9 @@ void FeedWorkload::handle_page(Feed& feed, const Result<v1::ReadChangesResponse>
     world_.report_violation("api: a valid feed request was refused: {}", page.error().message);
   }
   Feed& next = feed.has_expired ? feeds_.emplace_back(feed.prefix) : feed;
-  world_.schedule(world_.get_random().draw_logarithmic_duration(10ms, kMaxPageInterval),
+  // Short pages could otherwise need minutes for a backlog.
+  const Duration max_delay = page && !feed.is_caught_up ? kMaxPageInterval / 10 : kMaxPageInterval;
+  world_.schedule(world_.get_random().draw_logarithmic_duration(10ms, max_delay),
                   lifetime_.bind([this, &next] { read_page(next); }));
 }
 

@@ -11,7 +11,7 @@ Busy replies to reads pause nothing if only one named office gets them.
 
 **Cost.** A flooding office keeps four small counter requests in progress on each node. Its other calls, also those of its clerks, can be refused whenever batch work is.
 
-**Remains.** A token that names no office may be the whole registry's. Its flood still counts as an overload, unless eight other offices have lately used that node.
+**Remains.** A token that names no office may be the whole registry's. Its flood still counts as an overload, [since the alternative demoted application servers](bug-IS11-flood-verdict-demotes-counters.md).
 A named office that is alone must overload the node anew every 20 s, which pauses batch work for about 2 s, and it never counts as a flood during a repair.
 
 **Tests.** `AdmissionTest.IS7*`, `OfficesTakeTurnsInAFullWindow`, `BusyRepliesPauseBatchWorkOnlyIfTwoNamedOfficesGetThem`, and the matrix `OfficeFloodTest`. `tests/known_issues/office_flood.py` repeats five of its cells on real processes.

@@ -21,11 +21,11 @@ In its first version nearly all batch and report cells passed. All 13 counter ce
 | Condition | Reason |
 |---|---|
 | More than all other offices together | In a failover every office has a backlog. No other office counts with more than a flood's minimum, so floods do not excuse each other. |
-| Eight other offices in the last minute, or a named office and a refusal | One token may be the whole registry's, and a lone office's backlog may be a failover's. |
+| A named office, and eight others in the last minute or a refusal | One token may be the whole registry's ([IS11](../bugs/bug-IS11-flood-verdict-demotes-counters.md)), and a lone office's backlog may be a failover's. |
 | A verdict lasts at most 20 s | A surplus queues and is refused because it is one. A busy office that a failover had made look like a flood stayed limited for the whole repair. |
 | A lone office shares the windows of batch work, and never floods during a repair | It may be a gateway that names itself as one office. |
 | Small lookups are exempt | One agency may send nine tenths of all requests, and `LookupLimiter` ranks them. |
-| A request weighs at least the office's mean | A read's cost shows only in its reply. |
+| A read weighs at least the mean of the office's reads | Its cost shows only in its reply. |
 | Eight requests suffice while counters wait | 17 aggregates a node filled the CPUs, and stayed below the minimum of 40. Other batch work ran at 0.5 of 10 commits a second, and at 9.2 with this rule. |
 
 ## What failed

@@ -248,10 +248,11 @@ bool AdmissionController::must_refuse(const AdmissionRequest& request, WorkClass
 Result<std::shared_ptr<AdmissionController::Ticket>> AdmissionController::admit(AdmissionRequest request) {
   OfficeShares::Claim claim;
   if (is_enabled_ && request.priority == WorkClass::kCounter) {
-    claim = office_shares_.add_claim({.office = request.office,
-                                      .is_lookup = request.is_lookup,
-                                      .is_office_named = request.is_office_named},
-                                     runtime_.get_task_time());
+    OfficeShares::Request share_request{
+        .office = request.office, .is_lookup = request.is_lookup, .is_office_named = request.is_office_named};
+    if (request.kind == RequestKind::kCommit)
+      share_request.commit_cost = static_cast<double>(request.body_bytes) / kBytesPerUnit;
+    claim = office_shares_.add_claim(share_request, runtime_.get_task_time());
     if (claim.is_surplus) request.priority = WorkClass::kBatch;
   }
   const bool is_refused = is_enabled_ && must_refuse(request, choose_window_class(request.priority, claim));

@@ -28,6 +28,8 @@ struct AdmissionRequest {
   bool is_lookup = false;
   // Otherwise `office` is the name of the token, which the whole registry may share.
   bool is_office_named = false;
+  // SIZE_MAX if the headers do not state it.
+  size_t body_bytes = 0;
 };
 
 // Decides whether and when this node starts a client request (docs/admission.md). A small counter request

@@ -46,6 +46,8 @@ bool OfficeShares::has_many_writers(Time now) const {
 }
 
 bool OfficeShares::has_flood_evidence(const Office& office, const Request& request, Time now) const {
+  // A token without an office may be that of an application server for many.
+  if (!request.is_office_named && !request.is_lookup) return false;
   const bool is_flooding = now < office.flood_end_time;
   const bool is_congested = is_flooding || congestion_.are_counters_waiting;
   const Usage& usage = is_flooding ? office.usage : office.counter_usage;
@@ -69,11 +71,14 @@ OfficeShares::Claim OfficeShares::add_claim(const Request& request, Time now) {
     if (now >= office.flood_end_time) office.flood_start_time = now;
     extend_flood(office, now);
   }
-  if (now >= office.flood_end_time) return {&office};
+  const bool is_commit = request.commit_cost.has_value();
+  if (now >= office.flood_end_time) return {.office = &office, .is_commit = is_commit};
+  const double weight = compute_weight(request.commit_cost.value_or(office.mean_weight));
   return {.office = &office,
           .is_flooding = true,
-          .is_surplus = office.counter_usage.weight + compute_weight(office.mean_weight) > kKeptWeight,
-          .is_alone = !has_many_writers(now)};
+          .is_surplus = office.kept_weight + weight > kKeptWeight,
+          .is_alone = !has_many_writers(now),
+          .is_commit = is_commit};
 }
 
 void OfficeShares::add_request(const Claim& claim, int count) {
@@ -85,14 +90,16 @@ void OfficeShares::add_request(const Claim& claim, int count) {
   capped_total_weight_ -= std::min(office.usage.weight, kMinFloodWeight);
   add_to_usage(office.usage);
   capped_total_weight_ += std::min(office.usage.weight, kMinFloodWeight);
-  if (!claim.is_surplus) add_to_usage(office.counter_usage);
+  if (claim.is_surplus) return;
+  add_to_usage(office.counter_usage);
+  if (claim.is_flooding) office.kept_weight += count * claim.weight;
 }
 
 void OfficeShares::start_request(Claim& claim, double cost) {
   double& mean_weight = claim.office->mean_weight;
-  claim.weight = static_cast<int>(compute_weight(std::max(cost, mean_weight)));
-  // Large requests may all fail.
-  mean_weight = std::lerp(mean_weight, claim.weight, kSampleWeight);
+  claim.weight = static_cast<int>(compute_weight(claim.is_commit ? cost : std::max(cost, mean_weight)));
+  // Large reads may all fail.
+  if (!claim.is_commit) mean_weight = std::lerp(mean_weight, claim.weight, kSampleWeight);
   add_request(claim, 1);
 }
 
@@ -100,7 +107,8 @@ void OfficeShares::remove_claim(Claim& claim, std::optional<double> cost) {
   if (claim.weight > 0) add_request(claim, -1);
   Office& office = *std::exchange(claim.office, nullptr);
   --office.claim_count;
-  if (cost) office.mean_weight = std::lerp(office.mean_weight, compute_weight(*cost), kSampleWeight);
+  if (cost && !claim.is_commit)
+    office.mean_weight = std::lerp(office.mean_weight, compute_weight(*cost), kSampleWeight);
 }
 
 void OfficeShares::record_refusal(const Claim& claim, Time now) {

@@ -3,13 +3,14 @@
 #include <absl/container/node_hash_map.h>
 
 #include <array>
+#include <optional>
 #include <string_view>
 
 #include "common/runtime.h"
 
 namespace twinstore {
 
-// Finds the offices that flood this node with counter requests. Such an office keeps a few requests at
+// Finds the named offices that flood this node with counter requests. Each keeps a few small requests at
 // counter priority. The rest are its surplus, and run as batch work. So every resource orders them behind the
 // other offices' counters, and their waits and refusals are no evidence of an overloaded cluster.
 //
@@ -27,7 +28,9 @@ class OfficeShares {
     Usage usage;
     // Without the surplus.
     Usage counter_usage;
-    // Of its recent requests, because a read's cost shows only in its reply.
+    // Of the requests that have kept counter priority during a flood.
+    int kept_weight = 0;
+    // Of its recent reads, because a read's cost shows only in its reply.
     double mean_weight = 0;
     Time flood_start_time{};
     Time flood_end_time = Time::min();
@@ -44,6 +47,7 @@ class OfficeShares {
     bool is_surplus = false;
     // With `is_flooding`: few other offices use this node, so the office may stand for many.
     bool is_alone = false;
+    bool is_commit = false;
     // 0 until start_request().
     int weight = 0;
   };
@@ -54,6 +58,8 @@ class OfficeShares {
     bool is_lookup = false;
     // See AdmissionRequest.
     bool is_office_named = false;
+    // What the size of a commit's body shows. Absent for a read.
+    std::optional<double> commit_cost = std::nullopt;
   };
 
   struct Congestion {

@@ -1,5 +1,7 @@
 #include "node/api_service.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -391,6 +393,9 @@ Result<std::shared_ptr<AdmissionController::Ticket>> ApiService::admit_request(c
                            .deadline = deadline,
                            .is_lookup = !can_write(credential),
                            .is_office_named = is_office_named(head.headers, credential)};
+  if (!absl::SimpleAtoi(std::string(find_header(head.headers, "content-length").value_or("")),
+                        &request.body_bytes))
+    request.body_bytes = SIZE_MAX;
   if (route.handler == &ApiService::handle_commit || route.handler == &ApiService::handle_put_outcomes)
     request.kind = RequestKind::kCommit;
   if (route.handler == &ApiService::handle_scan || route.handler == &ApiService::handle_read_changes)

@@ -3,6 +3,7 @@
 --cut-off       The volume splits during the scrub, and the link is cut. The copy answers the child's scan for good.
 --owner-change  The owner dies before the controllers have its verdict. The outvoted copy becomes the owner.
 --rebuilt       The opposite (S5): the copy is wiped and rebuilt, and as the last one answers nothing.
+--returned      Still open (WA32): the altered disk is put back after that rebuild, and answers.
 """
 
 import ctypes
@@ -126,21 +127,44 @@ def check_owner_change() -> bool:
         return bool(record["value"]["text"] != "right")
 
 
-def check_rebuilt() -> bool:
-    def get_replica_state() -> str | None:
-        replicas = lab.list_volumes("north", "south-02")[0]["replicas"]
-        return next((replica["state"] for replica in replicas if replica["disk"] == f"{NODE}-d01"), None)
+def restart_with_faults(lab: Lab, *actions: str) -> None:
+    """Applies `actions` to the disk of NODE while it is stopped, and waits until its copy is in sync again."""
 
+    def is_in_sync() -> bool:
+        replicas = lab.list_volumes("north", "south-02")[0]["replicas"]
+        return any(row["disk"] == f"{NODE}-d01" and row["state"] == "REPLICA_STATE_IN_SYNC" for row in replicas)
+
+    lab.inject_fault("kill", f"node:{NODE}")
+    wait_until(lambda: not is_in_sync(), "the copy is evicted")
+    for action in actions:
+        lab.inject_fault(action, f"disk:{NODE}-d01")
+    lab.inject_fault("start", f"node:{NODE}")
+    wait_until(is_in_sync, "the copy is in sync", 120, 0.05)
+
+
+def check_returned() -> bool:
+    with Lab(LAB_OPTIONS) as lab:
+        start_with_altered_copy(lab)
+        wait_until(lambda: "REPLICA_MISMATCH" in lab.describe_health(), "the map has the verdict")
+        lab.require_command("settings", "set", "storage.scrub_interval_s=604800")
+        restart_with_faults(lab, "snapshot", "wipe")
+        wait_until(lambda: "REPLICA_MISMATCH" not in lab.describe_health(), "the verdict has ended")
+        time.sleep(3)
+        restart_with_faults(lab, "rollback")
+        time.sleep(8)
+        lab.inject_fault("kill", "site:north")
+        record = lab.require_reply(NODE, "Get", {"keys": [KEY]}, timeout_ms=500, retry_s=30)["records"][0]
+        print(f"after North's loss, a read returned {record['value']}")
+        return bool(record["value"]["text"] != "right")
+
+
+def check_rebuilt() -> bool:
     with Lab(LAB_OPTIONS) as lab:
         start_with_altered_copy(lab)
         wait_until(lambda: "REPLICA_MISMATCH" in lab.describe_health(), "the map has the verdict")
         lab.inject_fault("kill", "site:north")
         lab.commit_mutations(make_put(PREFIX + "outage", "right"), node="south-02", retry_s=60)
-        lab.inject_fault("kill", f"node:{NODE}")
-        wait_until(lambda: get_replica_state() != "REPLICA_STATE_IN_SYNC", "the copy is evicted")
-        lab.inject_fault("wipe", f"disk:{NODE}-d01")
-        lab.inject_fault("start", f"node:{NODE}")
-        wait_until(lambda: get_replica_state() == "REPLICA_STATE_IN_SYNC", "the copy is rebuilt", 120, 0.05)
+        restart_with_faults(lab, "wipe")
         lab.inject_fault("fail", "disk:south-02-d01")
         poll_until(lambda: lab.send_request(NODE, "Get", {"keys": [KEY]}).code == "ok", 40)
         reply = lab.send_request(NODE, "Get", {"keys": [KEY]})
@@ -148,5 +172,10 @@ def check_rebuilt() -> bool:
         return reply.code != "ok" or reply.body["records"][0]["value"]["text"] != "right"
 
 
-CHECKS = {"--cut-off": check_cut_off, "--owner-change": check_owner_change, "--rebuilt": check_rebuilt}
+CHECKS = {
+    "--cut-off": check_cut_off,
+    "--owner-change": check_owner_change,
+    "--rebuilt": check_rebuilt,
+    "--returned": check_returned,
+}
 run_script(CHECKS[sys.argv[1]])
