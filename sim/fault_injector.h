@@ -29,6 +29,8 @@ class FaultInjector {
   // A site was destroyed amid other faults, and full redundancy has not returned since. Writes may have
   // been acknowledged in that site alone, so volumes may wait forever.
   [[nodiscard]] bool may_have_lost_data() const { return may_have_lost_data_; }
+  // Since the last moment of full redundancy. The map may not show a rollback.
+  [[nodiscard]] bool has_destroyed_data() const { return !destroyed_groups_.empty(); }
 
  private:
   using Injection = void (FaultInjector::*)();

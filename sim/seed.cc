@@ -234,7 +234,8 @@ class SeedRun {
         world_.run_until([&] { return cluster_.is_fully_redundant(); }, kFailoverTimeout))
       return false;
     // A forced recovery cannot tell whether a lost epoch committed entries on a destroyed disk.
-    return may_wait || std::ranges::any_of(cluster_.get_map().get_disks(), [](const auto& entry) {
+    return may_wait || injector_->has_destroyed_data() ||
+           std::ranges::any_of(cluster_.get_map().get_disks(), [](const auto& entry) {
              return entry.second.lost_before_revision() != 0 || has_absent_data(entry.second);
            });
   }

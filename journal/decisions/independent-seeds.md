@@ -21,7 +21,7 @@ The other mechanisms followed remainders of the seed, so some never met: three w
 |---|---|
 | [CH9](../bugs/bug-CH9-partial-copies-stop-the-controller.md), [LD14](../bugs/bug-LD14-second-recovery-reuses-epochs.md) | Bugs of forced recoveries |
 | With two wrong copies of four, the runbook's "replace the wrong copy" never ends, because each is rebuilt from the other. | The runbook now stops both first. |
-| After a forced recovery, a lost keyspace without writes, or one destroyed disk group, can need `accept-loss` although nothing was lost. | As designed: an empty or missing copy is no evidence. The seeds then check the salvage. |
+| After a forced recovery, a lost keyspace without writes, or one destroyed or rolled-back disk group, can need `accept-loss` although nothing was lost. | As designed: an empty or missing copy is no evidence. The seeds then check the salvage. |
 | Outcome cells are in the logs and not in feeds. Volume ids return after a recovery. A trimmed log expires every slow feed. Removed witnesses cannot fail as well. A salvage may revive a record of unknown outcome that the lost site had superseded. | Errors of the new checks |
 
 **Still missing.** A restore of all keys cannot run beside the history checker. A recovery never loses an added node, because the simulator has already started its process. Random disks have no sizes, and no values are damaged.
