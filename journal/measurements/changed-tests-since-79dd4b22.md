@@ -12,7 +12,7 @@ Files that only gained cases or fixture methods are not listed, and not all of t
 | `typescript_hedges_slow_upload.py`, replaced by `test_connections.py` (U10) | Weaker | The three tests of uploads pass if one of 10 tries does, and that of the first call (C56) if one of 3 does. A client that duplicates half of its uploads passes 99.9% of the runs. The upload takes 4 s of 60, so the script's trigger, over two thirds of the timeout, is not tested. They cover all four clients, and Python has a test without retries. |
 | `AdmissionTest.FloodOfOneNodeIsExpectedTo*`, now `IS7*` | Weaker: the workload changed | The new cases name the office, or add eight others. The original workload still pauses all batch work, and has no expected failure: `OverloadShedsLowerClasses*` requires that pause. The fixture's counters cost 1 unit instead of 0. |
 | `HotKeyTest.OT13*`, replaced by `OverloadedKeyTest.OT13*` and `HotKeyTest.IS9*` | Weaker on the delay, as designed; stricter on other offices | All replies had to arrive within 60 ms of the load's end. Now only the timeout bounds a reply, and busy replies pass. Other offices must have no failure, and a p95 under 50 ms, which is OT13's symptom. The limit of 460 reads lies between the measured 427 and 511. |
-| `split_fails_scans_and_lookups.py`, deleted (OT1) | Weaker | No test calls `GetTransaction` during a split. `ScannedSplitTest` and `split_aborts_counter_scans.py` give scans 5 and 20 s instead of the default timeout, and reach 48 and 16 volumes instead of 128. Its author lowered the slowest disk of `ScannedSplitTest` from 400 to 200 ms after busy replies. Later pages are new. |
+| `split_fails_scans_and_lookups.py`, deleted (OT1) | Weaker | No test requires `GetTransaction` to succeed during a split. `ScannedSplitTest` and `split_aborts_counter_scans.py` give scans 5 and 20 s instead of the default timeout, and reach 48 and 16 volumes instead of 128. Its author lowered the slowest disk of `ScannedSplitTest` from 400 to 200 ms after busy replies. Later pages are new. |
 | `quick_rolling_restart_loses_snapshots.py`, `trimmed_log_loses_snapshot_in_rolling_restart.py`, deleted (OT8, OT2) | Weaker | No real processes remain. `SnapshotOfferTest.StatusIsHealthyOnly*` has 40 scans, but restarts one site at once. The rolling restarts of `SnapshotTransferTest` gained trimmed logs, and have one scan. Both use partitions, so nothing tests a scan without them. |
 | `paged_scans_retain_write_copies.py`, deleted (IS6) | Weaker | `OwnerSnapshotMemoryTest` counts the tokens that stay on the owner. It does not measure the process's memory. |
 | `hot_key_refuses_other_commits.py` (IS4), `xfs_preallocation_hides_freed_space.py` (OT3) | Weaker | They left `scripts.txt`, so no target runs them. `OverloadedKeyTest.IS4*` and `DiskTest.BlocksBeyondTheEnd*` check the rules. |
@@ -51,7 +51,7 @@ The new `OfficeFloodKnownIssueTest` (IS10) passes whether or not its bug shows, 
 | `disks.md` | Narrowed | "A copy is never postponed if its volume lacks full copies in two disk groups" is deleted. A volume with one full copy may now postpone its second, which [lengthens the catch-up, and gave up copies in two of four runs](../decisions/postponed-copies.md). |
 | `upgrade.md` | New exception | The file of a late node is not adopted if a setting was changed first. It was a known issue (SE5) for all late nodes. |
 | `data-modelling.md` | New cost | A failed condition on a hot key may be answered after a third of its timeout. |
-| `api.md`, `backup.md`, `continuous-backup.md` | New refusals | An abort whose id wrote the key under a keyspace name; a restore that lacks the keyspace of a write; `--at` while versions are ahead; a directory that takes over 120 s. All but the last replace a wrong result. |
+| `api.md`, `backup.md`, `continuous-backup.md` | New refusals | An abort whose id wrote the key under a keyspace name; a restore that lacks the keyspace of a write; `--at` while versions are ahead; a directory that takes over 120 s. |
 | `architecture.md` | New limit | Above 64 MiB a node, counters' scans continue on the slower replicated snapshots. |
 | `admission.md` | Wider, with two new exceptions | The link's queue is bounded at 25 ms, with peaks of 50, instead of 200. A fall of the capacity and a long route exceed that. "However many nodes start at once" is tested with 24 nodes, from 100 Mb/s up. |
 | `guarantees.md` | Wider than the rest of the manual | "A split aborts no scan" has no assumption. `api.md` still lets a small scan lose its snapshot if its copy moves off a disk that is 70% full, and one that began with one failure domain left if the owner changes. |
