@@ -66,3 +66,19 @@ The first table's command with a start rate of 18,000, and then the rebuild with
 | Its p99 against healthy | 1.53; 1.37; 1.49 | 1.49; 1.42; 3.08 |
 
 No cost is measurable, but the highest rate varied by a factor of two within each version, so only a large one would show.
+
+## The overload drills
+
+The builds ran side by side on separate CPUs of one machine, without link-time optimization. Figures are goodput as a share of each run's own capacity. Every run misses some limit of its drill.
+
+| Drill | 2a4a9488 | 79dd4b22 | 73ad4cbc |
+|---|---|---|---|
+| `surge --scenario cpu` at 2x, % | 92; 70 | 81 | 88; 79 |
+| The same at 5x | 85; 52 | 63 | 66; 78 |
+| `retry-storm --scenario disk`: the surge | 108 | 71 | 58; 71 |
+| Its storm | 51 | 50 | 54; 55 |
+| Its flooding office, tx/s | 275 | 319 | 10; 18 |
+| `retry-storm --scenario cpu`: the surge; the storm | 31; 15 | | 25; 37 |
+| Other offices' successes beside its flood | 46 | | 56 |
+
+The surge on slow disks may have become worse before 79dd4b22, but 2a4a9488 ran once. The flooding office [is worse off](../bugs/bug-IS11-flood-verdict-demotes-counters.md). `overload` and `sick-site` were not compared.
