@@ -10,3 +10,6 @@ Model-written. A model found it by reading the code.
 The other files that a disk appends to were checked by reading: value files pad each sync, and the sync mark and a segment's index have their own blocks. RocksDB's manifest shares blocks, but the log's manifest detects cells that are older than the log's trimming.
 
 **Tests.** `regression/destroyed_block_loses_earlier_commit.py` lost A before the fix, and passes with it. `SharedBlockTest` and `SegmentMergeTest` cover the block, the retention and crashes during a merge.
+
+**A test that it made unreliable.** `SegmentCompactionTest.DamagedSegmentIsReportedAndNotReplaced` then failed in two of two whole runs, and never alone. The first guess, a bit in the padding, was wrong or incomplete.
+By reading, a rewrite for padding can replace the segment just after the damage, or separate the damaged entry from the needed ones. The test now damages a needed entry while the store is stopped. That change has had no second reader.

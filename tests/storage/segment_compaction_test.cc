@@ -104,16 +104,17 @@ TEST_F(SegmentCompactionTest, ReplacedMetadataOfACommitLogIsNotRetained) {
 
 TEST_F(SegmentCompactionTest, DamagedSegmentIsReportedAndNotReplaced) {
   options_.scrub_interval = 1000h;
-  restart_process();
-  run_loop_for(100ms);
+  // A rewrite that regroups the segment could otherwise replace it just after the damage.
+  stop_process();
   const std::filesystem::path path = find_files(get_disk_path("log"), ".segment").at(1);
-  // A fixed offset could be in the padding after a frame.
+  // Damage to padding, or to a frame of applied entries alone, loses nothing.
   const std::string bytes = read_file(path).value();
   size_t offset = std::string::npos;
   for (LogIndex index = 1; index <= kEntryCount && offset == std::string::npos; ++index)
-    offset = bytes.find(*create_payload(index), 100'000);
+    offset = bytes.find(generate_bytes(~index, kUnappliedEntryBytes));
   flip_bit(path, offset);
   const std::string damaged_bytes = read_file(path).value();
+  restart_process();
   get_store().write({.space = {kAppliedVolume, 0}, .header = "header", .applied_index = kEntryCount}, [] {});
   EXPECT_THAT(wait_for_failure(), testing::HasSubstr("corrupt data"));
   EXPECT_TRUE(read_file(path).value() == damaged_bytes);
